@@ -31,20 +31,22 @@ func TestADamagedCountReachesACapThatIsSetLater(t *testing.T) {
 }
 
 func TestACountThatWaitsForTheDiskHoldsUpNothingElse(t *testing.T) {
-	w := newWorld(t)
-	r := w.rider(withSpool(t.TempDir()))
-	write, writing, done := *r.disk.Load(), make(chan struct{}, 1), make(chan struct{})
-	defer close(done)
-	r.replaceWrite(func(path string, b []byte, mode fs.FileMode) error {
-		if filepath.Base(path) == meter.CellularFile {
-			writing <- struct{}{}
-			<-done
-		}
-		return write(path, b, mode)
+	inVirtualTime(t, func(t *testing.T) {
+		w := newWorld(t)
+		r := w.rider(withSpool(t.TempDir()))
+		write, writing, done := *r.disk.Load(), make(chan struct{}, 1), make(chan struct{})
+		defer close(done)
+		r.replaceWrite(func(path string, b []byte, mode fs.FileMode) error {
+			if filepath.Base(path) == meter.CellularFile {
+				writing <- struct{}{}
+				<-done
+			}
+			return write(path, b, mode)
+		})
+		r.meters.Allowance.Spend(100)
+		<-writing
+		require.Contains(t, w.call(http.MethodGet, r.address()+"/metrics", "").body, "cellular_month_bytes 100\n")
 	})
-	r.meters.Allowance.Spend(100)
-	<-writing
-	require.Contains(t, w.call(http.MethodGet, r.address()+"/metrics", "").body, "cellular_month_bytes 100\n")
 }
 
 func TestAFullDiskCostsAChunkAndNotTheCellular(t *testing.T) {

@@ -48,30 +48,32 @@ func TestAPlayerThatResumesAfterFillerGetsTheWholeChunk(t *testing.T) {
 		for _, byRange := range []bool{true, false} {
 			for _, restarts := range []bool{false, true} {
 				t.Run(fmt.Sprintf("%s range=%t restart=%t", entry, byRange, restarts), func(t *testing.T) {
-					w := newWorld(t)
-					film, spool, a := w.ladderOf(4*server.SendPiece, 2, 4), t.TempDir(), w.ap(&fakeAP{})
-					r := w.rider(withSpool(spool)).goTo(a)
-					r.server.ChunkTimeout = 50 * time.Millisecond
-					variants := w.call(http.MethodGet, r.address()+"/titles/film/"+entry+".m3u8", "").follow(t)
-					address := w.call(http.MethodGet, variants[0], "").follow(t)[0]
-					r.goTo(nil)
-					waiting, hangUp := context.WithCancel(r.limit())
-					had := make([]byte, server.FillerBytes+100)
-					_, err := io.ReadFull(w.openAsFFmpeg(waiting, address), had)
-					require.NoError(t, err)
-					hangUp()
-					r.awaitIdleViews()
-					r.server.ChunkTimeout = server.ChunkTimeout
-					if restarts {
-						r.halt()
-						r = w.rider(withSpool(spool))
-					}
+					inVirtualTime(t, func(t *testing.T) {
+						w := newWorld(t)
+						film, spool, a := w.ladderOf(4*server.SendPiece, 2, 4), t.TempDir(), w.ap(&fakeAP{})
+						r := w.rider(withSpool(spool)).goTo(a)
+						r.server.ChunkTimeout = 50 * time.Millisecond
+						variants := w.call(http.MethodGet, r.address()+"/titles/film/"+entry+".m3u8", "").follow(t)
+						address := w.call(http.MethodGet, variants[0], "").follow(t)[0]
+						r.goTo(nil)
+						waiting, hangUp := context.WithCancel(r.limit())
+						had := make([]byte, server.FillerBytes+100)
+						_, err := io.ReadFull(w.openAsFFmpeg(waiting, address), had)
+						require.NoError(t, err)
+						hangUp()
+						r.awaitIdleViews()
+						r.server.ChunkTimeout = server.ChunkTimeout
+						if restarts {
+							r.halt()
+							r = w.rider(withSpool(spool))
+						}
 
-					b := r.goTo(a).resume(address, had, byRange)
-					for bytes.HasPrefix(b, had[:server.FillerBytes]) {
-						b = b[server.FillerBytes:]
-					}
-					require.True(t, slices.ContainsFunc(film.Manifest.Tracks, func(track title.Track) bool { return track.Chunks[0].Verify(b) == nil }))
+						b := r.goTo(a).resume(address, had, byRange)
+						for bytes.HasPrefix(b, had[:server.FillerBytes]) {
+							b = b[server.FillerBytes:]
+						}
+						require.True(t, slices.ContainsFunc(film.Manifest.Tracks, func(track title.Track) bool { return track.Chunks[0].Verify(b) == nil }))
+					})
 				})
 			}
 		}

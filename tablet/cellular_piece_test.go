@@ -38,24 +38,28 @@ func (w *world) cutInHalf(emptyTries int64) (tries *atomic.Int64) {
 }
 
 func TestBytesThatCameOverCellularOutlastAGap(t *testing.T) {
-	w := newWorld(t)
-	film := w.film(1, 4)
-	w.cutInHalf(1)
-	r := w.rider(withCellular(w))
-	r.play(r.watch(0), film, 0, 1)
-	bySource, _ := r.brought()
-	require.EqualValues(t, chunkBytes, bySource[Cellular])
+	inVirtualTime(t, func(t *testing.T) {
+		w := newWorld(t)
+		film := w.film(1, 4)
+		w.cutInHalf(1)
+		r := w.rider(withCellular(w))
+		r.play(r.watch(0), film, 0, 1)
+		bySource, _ := r.brought()
+		require.EqualValues(t, chunkBytes, bySource[Cellular])
+	})
 }
 
 func TestAnAccessPointGoesOnFromBytesThatCameOverCellular(t *testing.T) {
-	w := newWorld(t)
-	film, a := w.film(1, 4), w.ap(&fakeAP{})
-	tries := w.cutInHalf(1000)
-	r := w.rider(withCellular(w))
-	view := r.watch(0)
-	r.until(func() bool { return tries.Load() > 2 })
-	r.goTo(a).play(view, film, 0, 1)
-	bySource, byAP := r.brought()
-	require.EqualValues(t, chunkBytes/2, bySource[Cellular])
-	require.EqualValues(t, chunkBytes/2, byAP[a.index])
+	inVirtualTime(t, func(t *testing.T) {
+		w := newWorld(t)
+		film, a := w.film(1, 4), w.ap(&fakeAP{})
+		tries := w.cutInHalf(1000)
+		r := w.rider(withCellular(w))
+		view := r.watch(0)
+		r.until(func() bool { return tries.Load() > 2 })
+		r.goTo(a).play(view, film, 0, 1)
+		bySource, byAP := r.brought()
+		require.EqualValues(t, chunkBytes/2, bySource[Cellular])
+		require.EqualValues(t, chunkBytes/2, byAP[a.index])
+	})
 }

@@ -30,33 +30,35 @@ func TestACheckInGoesThroughHoweverItMeetsTheKeysFollower(t *testing.T) {
 		"the session of the renewal is resumed":                       {asStranger: 1},
 	} {
 		t.Run(name, func(t *testing.T) {
-			keys := newRotation(t)
-			for range 3 {
-				_, err := keys.folder.Advance()
-				require.NoError(t, err)
-			}
-			origin := origintest.New(t, 1)
-			origin.Authority, origin.Configs[0].Authority = keys.folder.Authority, keys.folder.Authority
-			origin.StartAll()
-			bundle := keys.w.authority.Bundle.Public()
-			var answered atomic.Int32
-			wrap := func(next http.RoundTripper) http.RoundTripper {
-				return transportFunc(func(r *http.Request) (*http.Response, error) {
-					answer, err := next.RoundTrip(r)
-					switch {
-					case r.URL.Path != fleetapi.PathCheckIn:
-					case err != nil && c.isFollowerFirst:
-						require.Eventually(t, func() bool { return !bundle.Behind() }, longEnough, link.LookupRetry/20)
-					case err == nil && answered.Add(1) <= c.asStranger:
-						_ = answer.Body.Close()
-						answer.StatusCode, answer.Body = http.StatusUnauthorized, io.NopCloser(strings.NewReader(""))
-					}
-					return answer, err
-				})
-			}
-			r := keys.w.rider(func(cfg *Config) { cfg.Origins, cfg.Bundle, cfg.Cellular.Wrap = origin.Addresses, bundle, wrap })
-			err := r.central.CheckInOverCellular(r.limit())
-			require.Equal(t, http.StatusNotFound, wire.Status(err), "an origin with no fleet has no such route, but did not answer: %v", err)
+			inVirtualTime(t, func(t *testing.T) {
+				keys := newRotation(t)
+				for range 3 {
+					_, err := keys.folder.Advance()
+					require.NoError(t, err)
+				}
+				origin := origintest.New(t, 1)
+				origin.Authority, origin.Configs[0].Authority = keys.folder.Authority, keys.folder.Authority
+				origin.StartAll()
+				bundle := keys.w.authority.Bundle.Public()
+				var answered atomic.Int32
+				wrap := func(next http.RoundTripper) http.RoundTripper {
+					return transportFunc(func(r *http.Request) (*http.Response, error) {
+						answer, err := next.RoundTrip(r)
+						switch {
+						case r.URL.Path != fleetapi.PathCheckIn:
+						case err != nil && c.isFollowerFirst:
+							require.Eventually(t, func() bool { return !bundle.Behind() }, longEnough, link.LookupRetry/20)
+						case err == nil && answered.Add(1) <= c.asStranger:
+							_ = answer.Body.Close()
+							answer.StatusCode, answer.Body = http.StatusUnauthorized, io.NopCloser(strings.NewReader(""))
+						}
+						return answer, err
+					})
+				}
+				r := keys.w.rider(func(cfg *Config) { cfg.Origins, cfg.Bundle, cfg.Cellular.Wrap = origin.Addresses, bundle, wrap })
+				err := r.central.CheckInOverCellular(r.limit())
+				require.Equal(t, http.StatusNotFound, wire.Status(err), "an origin with no fleet has no such route, but did not answer: %v", err)
+			})
 		})
 	}
 }

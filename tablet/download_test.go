@@ -37,87 +37,97 @@ func (w trickle) Write(b []byte) (int, error) {
 }
 
 func TestAManifestThatNoLookUpCouldJoinGoesOnWhereItWas(t *testing.T) {
-	w := newWorld(t)
-	w.film(50, 4)
-	digest := w.current["film"].Manifest
-	var letGo atomic.Bool
-	var transfers atomic.Int32
-	r := w.rider().goTo(w.ap(&fakeAP{blob: func(rw http.ResponseWriter, r *http.Request) {
-		if r.Header.Get("Range") == "" {
-			transfers.Add(1)
-		}
-		w.blob(trickle{rw, &letGo}, r)
-	}}))
-	waiting, leave := context.WithCancel(t.Context())
-	var caller sync.WaitGroup
-	caller.Go(func() { _, _ = r.catalog.Blob(waiting, digest) }) // It leaves before the end.
-	r.until(func() bool { return r.catalog.IsComingByRadio(digest) })
-	leave()
-	caller.Wait()
-	time.Sleep(catalog.DownloadOutlasts + time.Second)
-	letGo.Store(true)
-	_, err := r.catalog.Blob(r.limit(), digest)
-	require.NoError(t, err)
-	require.EqualValues(t, 1, transfers.Load())
+	inVirtualTime(t, func(t *testing.T) {
+		w := newWorld(t)
+		w.film(50, 4)
+		digest := w.current["film"].Manifest
+		var letGo atomic.Bool
+		var transfers atomic.Int32
+		r := w.rider().goTo(w.ap(&fakeAP{blob: func(rw http.ResponseWriter, r *http.Request) {
+			if r.Header.Get("Range") == "" {
+				transfers.Add(1)
+			}
+			w.blob(trickle{rw, &letGo}, r)
+		}}))
+		waiting, leave := context.WithCancel(t.Context())
+		var caller sync.WaitGroup
+		caller.Go(func() { _, _ = r.catalog.Blob(waiting, digest) }) // It leaves before the end.
+		r.until(func() bool { return r.catalog.IsComingByRadio(digest) })
+		leave()
+		caller.Wait()
+		time.Sleep(catalog.DownloadOutlasts + time.Second)
+		letGo.Store(true)
+		_, err := r.catalog.Blob(r.limit(), digest)
+		require.NoError(t, err)
+		require.EqualValues(t, 1, transfers.Load())
+	})
 }
 
 func TestATitleOpensAtTheFirstTryWhileItsManifestKeepsComing(t *testing.T) {
-	w := newWorld(t)
-	w.film(50, 4)
-	var letGo atomic.Bool
-	r := w.rider().goTo(w.ap(&fakeAP{blob: func(rw http.ResponseWriter, r *http.Request) { w.blob(trickle{rw, &letGo}, r) }}))
-	defer time.AfterFunc(30*time.Second, func() { letGo.Store(true) }).Stop()
-	require.Equal(t, http.StatusOK, w.call(http.MethodGet, r.address()+TitlePath("film"), "").StatusCode)
+	inVirtualTime(t, func(t *testing.T) {
+		w := newWorld(t)
+		w.film(50, 4)
+		var letGo atomic.Bool
+		r := w.rider().goTo(w.ap(&fakeAP{blob: func(rw http.ResponseWriter, r *http.Request) { w.blob(trickle{rw, &letGo}, r) }}))
+		defer time.AfterFunc(30*time.Second, func() { letGo.Store(true) }).Stop()
+		require.Equal(t, http.StatusOK, w.call(http.MethodGet, r.address()+TitlePath("film"), "").StatusCode)
+	})
 }
 
 func TestAManifestThatFillsTheLinkNeedsNoSecondLookUp(t *testing.T) {
-	w := newWorld(t)
-	w.film(50, 4)
-	var letGo, full atomic.Bool
-	r := w.rider().goTo(w.ap(&fakeAP{
-		blob: func(rw http.ResponseWriter, r *http.Request) {
-			full.Store(true)
-			w.blob(trickle{rw, &letGo}, r)
-		},
-		lookup: func(rw http.ResponseWriter, r *http.Request) {
-			if full.Load() {
-				<-r.Context().Done()
-			}
-			w.lookup(rw, r)
-		},
-	}))
-	defer time.AfterFunc(link.OpenTimeout+time.Second, func() { letGo.Store(true) }).Stop()
-	require.Equal(t, http.StatusOK, w.call(http.MethodGet, r.address()+TitlePath("film"), "").StatusCode)
+	inVirtualTime(t, func(t *testing.T) {
+		w := newWorld(t)
+		w.film(50, 4)
+		var letGo, full atomic.Bool
+		r := w.rider().goTo(w.ap(&fakeAP{
+			blob: func(rw http.ResponseWriter, r *http.Request) {
+				full.Store(true)
+				w.blob(trickle{rw, &letGo}, r)
+			},
+			lookup: func(rw http.ResponseWriter, r *http.Request) {
+				if full.Load() {
+					<-r.Context().Done()
+				}
+				w.lookup(rw, r)
+			},
+		}))
+		defer time.AfterFunc(link.OpenTimeout+time.Second, func() { letGo.Store(true) }).Stop()
+		require.Equal(t, http.StatusOK, w.call(http.MethodGet, r.address()+TitlePath("film"), "").StatusCode)
+	})
 }
 
 func TestAManifestThatHasStoppedComingIsNotWaitedFor(t *testing.T) {
-	w := newWorld(t)
-	w.film(50, 4)
-	var lookups atomic.Int32
-	r := w.rider().goTo(w.ap(&fakeAP{
-		blob: func(_ http.ResponseWriter, r *http.Request) { <-r.Context().Done() },
-		lookup: func(rw http.ResponseWriter, r *http.Request) {
-			lookups.Add(1)
-			w.lookup(rw, r)
-		},
-	}))
-	require.Equal(t, server.CauseConnection, w.call(http.MethodGet, r.address()+TitlePath("film"), "").Header.Get(server.CauseHeader))
-	require.EqualValues(t, 1, lookups.Load())
+	inVirtualTime(t, func(t *testing.T) {
+		w := newWorld(t)
+		w.film(50, 4)
+		var lookups atomic.Int32
+		r := w.rider().goTo(w.ap(&fakeAP{
+			blob: func(_ http.ResponseWriter, r *http.Request) { <-r.Context().Done() },
+			lookup: func(rw http.ResponseWriter, r *http.Request) {
+				lookups.Add(1)
+				w.lookup(rw, r)
+			},
+		}))
+		require.Equal(t, server.CauseConnection, w.call(http.MethodGet, r.address()+TitlePath("film"), "").Header.Get(server.CauseHeader))
+		require.EqualValues(t, 1, lookups.Load())
+	})
 }
 
 func TestARequestOutlastsAManifestThatPauses(t *testing.T) {
-	w := newWorld(t)
-	w.film(50, 4)
-	r := w.rider().goTo(w.ap(&fakeAP{blob: func(rw http.ResponseWriter, r *http.Request) {
-		// As when a full link is taken for lost, and joined again.
-		if r.Header.Get("Range") == "" {
-			w.blob(pausing{rw, r}, r)
-		} else if pause.For(r.Context(), 3*time.Second) {
-			w.blob(rw, r)
-		}
-	}}))
-	status := w.call(http.MethodGet, r.address()+TitlePath("film"), "").StatusCode
-	require.Equal(t, http.StatusOK, status)
+	inVirtualTime(t, func(t *testing.T) {
+		w := newWorld(t)
+		w.film(50, 4)
+		r := w.rider().goTo(w.ap(&fakeAP{blob: func(rw http.ResponseWriter, r *http.Request) {
+			// As when a full link is taken for lost, and joined again.
+			if r.Header.Get("Range") == "" {
+				w.blob(pausing{rw, r}, r)
+			} else if pause.For(r.Context(), 3*time.Second) {
+				w.blob(rw, r)
+			}
+		}}))
+		status := w.call(http.MethodGet, r.address()+TitlePath("film"), "").StatusCode
+		require.Equal(t, http.StatusOK, status)
+	})
 }
 
 // pausing sends one byte, and no more.

@@ -36,25 +36,27 @@ func TestAReportNeverCountsTwiceHoweverManyViewsHaveEnded(t *testing.T) {
 }
 
 func TestEachPartOfAMeterIsClaimedWithTheTabletsClock(t *testing.T) {
-	w, claims := newWorld(t), make(chan viewing.Claim, 8)
-	r := w.rider().goTo(w.ap(&fakeAP{claim: func(_ *http.Request, claim viewing.Claim) (viewing.Receipt, error) {
-		claims <- claim
-		return viewing.Receipt{}, nil
-	}}))
-	meter := viewing.NewMeter(7)
-	for i := range 100 {
-		meter.Add(viewing.Entry{Month: "2030-01", Title: []string{"a", "b"}[i%2], Seconds: 1})
-	}
-	require.NoError(t, r.claim(&meter))
-	var seconds float64
-	for range len(claims) {
-		claim := <-claims
-		require.WithinDuration(t, time.Now(), time.Unix(claim.Clock, 0), time.Minute)
-		for _, e := range claim.Statements[0].Entries {
-			seconds += e.Seconds
+	inVirtualTime(t, func(t *testing.T) {
+		w, claims := newWorld(t), make(chan viewing.Claim, 8)
+		r := w.rider().goTo(w.ap(&fakeAP{claim: func(_ *http.Request, claim viewing.Claim) (viewing.Receipt, error) {
+			claims <- claim
+			return viewing.Receipt{}, nil
+		}}))
+		meter := viewing.NewMeter(7)
+		for i := range 100 {
+			meter.Add(viewing.Entry{Month: "2030-01", Title: []string{"a", "b"}[i%2], Seconds: 1})
 		}
-	}
-	require.InDelta(t, 100, seconds, 1e-6)
+		require.NoError(t, r.claim(&meter))
+		var seconds float64
+		for range len(claims) {
+			claim := <-claims
+			require.WithinDuration(t, time.Now(), time.Unix(claim.Clock, 0), time.Minute)
+			for _, e := range claim.Statements[0].Entries {
+				seconds += e.Seconds
+			}
+		}
+		require.InDelta(t, 100, seconds, 1e-6)
+	})
 }
 
 func TestAClockThatWasWrongStaysInDoubtAfterItIsPutRight(t *testing.T) {

@@ -92,85 +92,97 @@ func TestRogueGetsNoWrongBytesPlayed(t *testing.T) {
 }
 
 func TestAccessPointOfAnotherClusterIsNotJoined(t *testing.T) {
-	w := newWorld(t)
-	w.film(1, 4)
-	authority, err := trust.NewAuthority()
-	require.NoError(t, err)
-	stranger := (&world{T: t, authority: authority}).ap(&fakeAP{})
-	r := w.rider()
-	r.moves <- stranger
-	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
-	defer cancel()
-	_, err = r.Open(ctx, Start{Title: "film"})
-	require.ErrorContains(t, err, "no access point is in range")
-	require.ErrorContains(t, err, "there is no cellular")
+	inVirtualTime(t, func(t *testing.T) {
+		w := newWorld(t)
+		w.film(1, 4)
+		authority, err := trust.NewAuthority()
+		require.NoError(t, err)
+		stranger := (&world{T: t, authority: authority}).ap(&fakeAP{})
+		r := w.rider()
+		r.moves <- stranger
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		_, err = r.Open(ctx, Start{Title: "film"})
+		require.ErrorContains(t, err, "no access point is in range")
+		require.ErrorContains(t, err, "there is no cellular")
+	})
 }
 
 func TestSilentAccessPointIsGivenUp(t *testing.T) {
-	w := newWorld(t)
-	film := w.film(1, 4)
-	a := &fakeAP{index: 1}
-	a.send = func(_ http.ResponseWriter, r *http.Request, _ apapi.Ask, _ []byte) {
-		a.frozen.Store(true)
-		<-r.Context().Done()
-	}
-	// With a minute to spare, only the tablet's own timer can end the wait.
-	r := w.rider(func(c *Config) { c.Physics.StartupS = 2 * longEnough.Seconds() }).goTo(w.ap(a))
-	v := r.watch(0)
-	r.until(func() bool { return r.noted(history.GaveUp) == 1 && r.radio == nil && len(r.verdicts) == 1 })
-	r.locked(func() {
-		require.ErrorIs(t, v.main.trouble, apapi.ErrSilent)
-		t.Log("given up after", r.verdicts[0])
+	inVirtualTime(t, func(t *testing.T) {
+		w := newWorld(t)
+		film := w.film(1, 4)
+		a := &fakeAP{index: 1}
+		a.send = func(_ http.ResponseWriter, r *http.Request, _ apapi.Ask, _ []byte) {
+			a.frozen.Store(true)
+			<-r.Context().Done()
+		}
+		// With a minute to spare, only the tablet's own timer can end the wait.
+		r := w.rider(func(c *Config) { c.Physics.StartupS = 2 * longEnough.Seconds() }).goTo(w.ap(a))
+		v := r.watch(0)
+		r.until(func() bool { return r.noted(history.GaveUp) == 1 && r.radio == nil && len(r.verdicts) == 1 })
+		r.locked(func() {
+			require.ErrorIs(t, v.main.trouble, apapi.ErrSilent)
+			t.Log("given up after", r.verdicts[0])
+		})
+		r.goTo(w.ap(&fakeAP{index: 2})).play(v, film, 0, 1)
 	})
-	r.goTo(w.ap(&fakeAP{index: 2})).play(v, film, 0, 1)
 }
 
 func TestFallbackDoesNotWaitForASilentAccessPoint(t *testing.T) {
-	w := newWorld(t)
-	film := w.film(1, 4)
-	a := w.ap(&fakeAP{index: 1})
-	r := w.rider(withCellular(w)).goTo(a)
-	a.frozen.Store(true)
-	began := time.Now()
-	r.play(r.watch(0), film, 0, 1)
-	t.Log("first chunk after", time.Since(began))
-	bySource, _ := r.brought()
-	require.Equal(t, map[Source]int64{Cellular: chunkBytes}, bySource)
+	inVirtualTime(t, func(t *testing.T) {
+		w := newWorld(t)
+		film := w.film(1, 4)
+		a := w.ap(&fakeAP{index: 1})
+		r := w.rider(withCellular(w)).goTo(a)
+		a.frozen.Store(true)
+		began := time.Now()
+		r.play(r.watch(0), film, 0, 1)
+		t.Log("first chunk after", time.Since(began))
+		bySource, _ := r.brought()
+		require.Equal(t, map[Source]int64{Cellular: chunkBytes}, bySource)
+	})
 }
 
 func TestAdmittedChunkThatNeverComesIsGivenUp(t *testing.T) {
-	w := newWorld(t)
-	film := w.film(1, 0.2)
-	var asked atomic.Int32
-	a := w.ap(&fakeAP{send: func(w http.ResponseWriter, r *http.Request, ask apapi.Ask, rest []byte) {
-		if asked.Add(1) == 1 {
-			sendThenHang(0, false)(w, r, ask, rest)
-		}
-		_, _ = w.Write(rest)
-	}})
-	r := w.rider().goTo(a)
-	r.play(r.watch(0), film, 0, 1)
-	r.locked(func() { require.Equal(t, 1, r.noted(history.GaveUp)) })
+	inVirtualTime(t, func(t *testing.T) {
+		w := newWorld(t)
+		film := w.film(1, 0.2)
+		var asked atomic.Int32
+		a := w.ap(&fakeAP{send: func(w http.ResponseWriter, r *http.Request, ask apapi.Ask, rest []byte) {
+			if asked.Add(1) == 1 {
+				sendThenHang(0, false)(w, r, ask, rest)
+			}
+			_, _ = w.Write(rest)
+		}})
+		r := w.rider().goTo(a)
+		r.play(r.watch(0), film, 0, 1)
+		r.locked(func() { require.Equal(t, 1, r.noted(history.GaveUp)) })
+	})
 }
 
 func TestAccessPointThatAnswersProbesButGivesNoVerdictIsGivenUp(t *testing.T) {
-	w := newWorld(t)
-	w.film(1, 4)
-	a := w.ap(&fakeAP{send: func(_ http.ResponseWriter, r *http.Request, _ apapi.Ask, _ []byte) { <-r.Context().Done() }})
-	r := w.rider(func(c *Config) { c.Physics.StartupS = 2 * longEnough.Seconds() }).goTo(a)
-	r.watch(0)
-	r.until(func() bool { return r.noted(history.GaveUp) > 0 && len(r.verdicts) > 0 })
+	inVirtualTime(t, func(t *testing.T) {
+		w := newWorld(t)
+		w.film(1, 4)
+		a := w.ap(&fakeAP{send: func(_ http.ResponseWriter, r *http.Request, _ apapi.Ask, _ []byte) { <-r.Context().Done() }})
+		r := w.rider(func(c *Config) { c.Physics.StartupS = 2 * longEnough.Seconds() }).goTo(a)
+		r.watch(0)
+		r.until(func() bool { return r.noted(history.GaveUp) > 0 && len(r.verdicts) > 0 })
+	})
 }
 
 func TestWithdrawnRequestFallsBack(t *testing.T) {
-	w := newWorld(t)
-	film := w.film(2, 0.2)
-	r := w.rider(withCellular(w)).goTo(w.ap(&fakeAP{send: func(w http.ResponseWriter, _ *http.Request, _ apapi.Ask, _ []byte) {
-		_ = http.NewResponseController(w).Flush()
-		apapi.Withdraw(w, bidding.BackhaulBusy)
-	}}))
-	r.play(r.watch(0), film, 0, 2)
-	r.until(func() bool { return r.noted(history.Refused) > 0 && r.noted(history.FellBack) == 2 })
+	inVirtualTime(t, func(t *testing.T) {
+		w := newWorld(t)
+		film := w.film(2, 0.2)
+		r := w.rider(withCellular(w)).goTo(w.ap(&fakeAP{send: func(w http.ResponseWriter, _ *http.Request, _ apapi.Ask, _ []byte) {
+			_ = http.NewResponseController(w).Flush()
+			apapi.Withdraw(w, bidding.BackhaulBusy)
+		}}))
+		r.play(r.watch(0), film, 0, 2)
+		r.until(func() bool { return r.noted(history.Refused) > 0 && r.noted(history.FellBack) == 2 })
+	})
 }
 
 func TestOriginThatAnswersBadly(t *testing.T) {
@@ -210,50 +222,54 @@ func TestOriginThatAnswersBadly(t *testing.T) {
 }
 
 func TestPlacementNeverGoesBack(t *testing.T) {
-	w := newWorld(t)
-	forged := w.record(2)
-	forged.Number.Serial = 9
-	r := w.rider(withCellular(w)).goTo(w.ap(&fakeAP{index: 1, record: w.record(2)}))
-	r.until(func() bool { return r.placement.number().Serial == 2 })
+	inVirtualTime(t, func(t *testing.T) {
+		w := newWorld(t)
+		forged := w.record(2)
+		forged.Number.Serial = 9
+		r := w.rider(withCellular(w)).goTo(w.ap(&fakeAP{index: 1, record: w.record(2)}))
+		r.until(func() bool { return r.placement.number().Serial == 2 })
 
-	for i, a := range []*fakeAP{w.ap(&fakeAP{index: 2, record: w.record(1)}), w.ap(&fakeAP{index: 3, record: forged})} {
-		film := w.film(2, 0.2)
-		v := r.goTo(a).watch(0)
-		r.play(v, film, 0, 2)
-		v.Close()
-		r.until(func() bool { return a.carried.Load() != nil })
-		require.Equal(t, w.record(2), a.carried.Load(), "access point %d", i)
-	}
-	bySource, _ := r.brought()
-	require.Equal(t, map[Source]int64{Cellular: 4 * chunkBytes}, bySource, "no placed copy is taken under another number")
+		for i, a := range []*fakeAP{w.ap(&fakeAP{index: 2, record: w.record(1)}), w.ap(&fakeAP{index: 3, record: forged})} {
+			film := w.film(2, 0.2)
+			v := r.goTo(a).watch(0)
+			r.play(v, film, 0, 2)
+			v.Close()
+			r.until(func() bool { return a.carried.Load() != nil })
+			require.Equal(t, w.record(2), a.carried.Load(), "access point %d", i)
+		}
+		bySource, _ := r.brought()
+		require.Equal(t, map[Source]int64{Cellular: 4 * chunkBytes}, bySource, "no placed copy is taken under another number")
 
-	r.goTo(w.ap(&fakeAP{index: 4, record: w.record(3)})).until(func() bool { return r.placement.number().Serial == 3 })
+		r.goTo(w.ap(&fakeAP{index: 4, record: w.record(3)})).until(func() bool { return r.placement.number().Serial == 3 })
+	})
 }
 
 func TestRepublishWithoutCellular(t *testing.T) {
-	w := newWorld(t)
-	old := w.film(6, 4)
-	firstAnswer := httptest.NewRecorder()
-	var once sync.Once
-	replaying := w.ap(&fakeAP{index: 1, lookup: func(rw http.ResponseWriter, r *http.Request) {
-		once.Do(func() { w.lookup(firstAnswer, r) })
-		_, _ = rw.Write(firstAnswer.Body.Bytes())
-	}})
-	r := w.rider(withRoom(3)).goTo(replaying)
-	began := r.watch(0)
-	r.play(began, old, 0, 2)
+	inVirtualTime(t, func(t *testing.T) {
+		w := newWorld(t)
+		old := w.film(6, 4)
+		firstAnswer := httptest.NewRecorder()
+		var once sync.Once
+		replaying := w.ap(&fakeAP{index: 1, lookup: func(rw http.ResponseWriter, r *http.Request) {
+			once.Do(func() { w.lookup(firstAnswer, r) })
+			_, _ = rw.Write(firstAnswer.Body.Bytes())
+		}})
+		r := w.rider(withRoom(3)).goTo(replaying)
+		began := r.watch(0)
+		r.play(began, old, 0, 2)
 
-	renewed := w.film(6, 4)
-	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
-	defer cancel()
-	_, err := r.Open(ctx, Start{Title: "film"})
-	require.ErrorContains(t, err, `can't ask the origin for the current version of "film"`)
+		renewed := w.film(6, 4)
+		ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
+		defer cancel()
+		_, err := r.Open(ctx, Start{Title: "film"})
+		require.ErrorContains(t, err, `can't ask the origin for the current version of "film"`)
 
-	later := r.goTo(w.ap(&fakeAP{index: 2})).watch(0)
-	require.Equal(t, uint64(2), later.Version())
-	r.play(later, renewed, 0, 3)
-	r.play(began, old, 2, 6)
-	r.play(later, renewed, 3, 6)
+		later := r.goTo(w.ap(&fakeAP{index: 2})).watch(0)
+		require.Equal(t, uint64(2), later.Version())
+		r.play(later, renewed, 0, 3)
+		r.play(began, old, 2, 6)
+		r.play(later, renewed, 3, 6)
+	})
 }
 
 func TestPurgedTitleFailsAtOnce(t *testing.T) {
@@ -320,18 +336,20 @@ func TestFullDiskIsNoLastingError(t *testing.T) {
 }
 
 func TestOriginThatStopsInMidChunk(t *testing.T) {
-	w := newWorld(t)
-	film := w.film(1, 4)
-	w.tamper = func(rw http.ResponseWriter, r *http.Request) bool {
-		if r.Header.Get("Range") != "" {
-			return false
+	inVirtualTime(t, func(t *testing.T) {
+		w := newWorld(t)
+		film := w.film(1, 4)
+		w.tamper = func(rw http.ResponseWriter, r *http.Request) bool {
+			if r.Header.Get("Range") != "" {
+				return false
+			}
+			rw.Header().Set("Content-Length", strconv.Itoa(chunkBytes))
+			sendThenHang(7000, false)(rw, r, apapi.Ask{}, w.bytesOf(film.Manifest.Tracks[0].Chunks[0].Hash))
+			return true
 		}
-		rw.Header().Set("Content-Length", strconv.Itoa(chunkBytes))
-		sendThenHang(7000, false)(rw, r, apapi.Ask{}, w.bytesOf(film.Manifest.Tracks[0].Chunks[0].Hash))
-		return true
-	}
-	r := w.rider(withCellular(w))
-	r.play(r.watch(0), film, 0, 1)
-	bySource, _ := r.brought()
-	require.Equal(t, map[Source]int64{Cellular: chunkBytes}, bySource, "no byte is paid for twice")
+		r := w.rider(withCellular(w))
+		r.play(r.watch(0), film, 0, 1)
+		bySource, _ := r.brought()
+		require.Equal(t, map[Source]int64{Cellular: chunkBytes}, bySource, "no byte is paid for twice")
+	})
 }

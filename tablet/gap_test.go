@@ -43,20 +43,22 @@ func TestFFmpegWaitsForAChunkThatMayYetCome(t *testing.T) {
 		"at the cap":    {1, 3 * time.Second, 1},
 	} {
 		t.Run(name, func(t *testing.T) {
-			w := newWorld(t)
-			film, a := w.film(2, 4), w.ap(&fakeAP{})
-			r := w.rider(func(cfg *Config) { cfg.CellularCap = c.limit })
-			r.server.ChunkTimeout = c.timeout
-			r.meters.Allowance.Spend(1)
-			r.followAllowance()
-			top := w.call(http.MethodGet, r.goTo(a).address()+TitlePath("film"), "")
-			r.goTo(nil)
-			body := w.openAsFFmpeg(r.limit(), top.beside("chunks.ts"))
-			r.until(func() bool { return r.reporter.Totals()[experience.Failures] >= c.timeouts })
-			r.goTo(a)
-			b, err := io.ReadAll(body)
-			require.NoError(t, err)
-			require.NoError(t, film.Manifest.Tracks[0].Chunks[0].Verify(b[:chunkBytes]))
+			inVirtualTime(t, func(t *testing.T) {
+				w := newWorld(t)
+				film, a := w.film(2, 4), w.ap(&fakeAP{})
+				r := w.rider(func(cfg *Config) { cfg.CellularCap = c.limit })
+				r.server.ChunkTimeout = c.timeout
+				r.meters.Allowance.Spend(1)
+				r.followAllowance()
+				top := w.call(http.MethodGet, r.goTo(a).address()+TitlePath("film"), "")
+				r.goTo(nil)
+				body := w.openAsFFmpeg(r.limit(), top.beside("chunks.ts"))
+				r.until(func() bool { return r.reporter.Totals()[experience.Failures] >= c.timeouts })
+				r.goTo(a)
+				b, err := io.ReadAll(body)
+				require.NoError(t, err)
+				require.NoError(t, film.Manifest.Tracks[0].Chunks[0].Verify(b[:chunkBytes]))
+			})
 		})
 	}
 }
@@ -78,61 +80,67 @@ func TestFFmpegIsGivenNothingPastAChunkThatCantCome(t *testing.T) {
 }
 
 func TestFFmpegsFilmEndsWhenOnlyAnAccessPointRefusesTheTablet(t *testing.T) {
-	w := newWorld(t)
-	w.ladder(2, 4)
-	r := w.rider().goTo(w.ap(&fakeAP{}))
-	r.server.ChunkTimeout = 50 * time.Millisecond
-	urls := r.chunkURLs()
-	r.goTo(nil)
-	r.locked(func() { r.links.NoteSitesAnswer(wire.Errorf(http.StatusForbidden, "it was revoked")) })
-	_, err := io.ReadAll(w.openAsFFmpeg(r.limit(), urls[0]))
-	require.ErrorIs(t, err, io.ErrUnexpectedEOF)
+	inVirtualTime(t, func(t *testing.T) {
+		w := newWorld(t)
+		w.ladder(2, 4)
+		r := w.rider().goTo(w.ap(&fakeAP{}))
+		r.server.ChunkTimeout = 50 * time.Millisecond
+		urls := r.chunkURLs()
+		r.goTo(nil)
+		r.locked(func() { r.links.NoteSitesAnswer(wire.Errorf(http.StatusForbidden, "it was revoked")) })
+		_, err := io.ReadAll(w.openAsFFmpeg(r.limit(), urls[0]))
+		require.ErrorIs(t, err, io.ErrUnexpectedEOF)
+	})
 }
 
 func TestAPlayerThatRunsOutOfPatienceIsGivenNothingLater(t *testing.T) {
-	w := newWorld(t)
-	w.ladder(2, 4)
-	a := w.ap(&fakeAP{})
-	r := w.rider().goTo(a)
-	r.server.ChunkTimeout = 50 * time.Millisecond
-	urls := r.chunkURLs()
-	r.goTo(nil)
-	patience, giveUp := context.WithCancel(r.limit())
-	w.openAsFFmpeg(patience, urls[0])
-	next := w.openAsFFmpeg(r.limit(), urls[1])
-	r.until(func() bool { return r.reporter.Totals()[experience.Failures] >= 4 })
-	giveUp()
-	_, err := io.ReadAll(next)
-	require.ErrorIs(t, err, io.ErrUnexpectedEOF)
+	inVirtualTime(t, func(t *testing.T) {
+		w := newWorld(t)
+		w.ladder(2, 4)
+		a := w.ap(&fakeAP{})
+		r := w.rider().goTo(a)
+		r.server.ChunkTimeout = 50 * time.Millisecond
+		urls := r.chunkURLs()
+		r.goTo(nil)
+		patience, giveUp := context.WithCancel(r.limit())
+		w.openAsFFmpeg(patience, urls[0])
+		next := w.openAsFFmpeg(r.limit(), urls[1])
+		r.until(func() bool { return r.reporter.Totals()[experience.Failures] >= 4 })
+		giveUp()
+		_, err := io.ReadAll(next)
+		require.ErrorIs(t, err, io.ErrUnexpectedEOF)
+	})
 }
 
 // mpv asks for two chunks at once, and hangs up on the second for a seek only once the first has come.
 func TestASeekThatHadToWaitForTheChunkBeforeIsNoGap(t *testing.T) {
-	w := newWorld(t)
-	w.ladder(3, 0.2)
-	a := w.ap(&fakeAP{send: func(rw http.ResponseWriter, r *http.Request, ask apapi.Ask, rest []byte) {
-		if ask.Request.Chunk.Index == 1 {
-			<-r.Context().Done()
-			return
-		}
-		_, _ = rw.Write(rest)
-	}})
-	r := w.rider().goTo(a)
-	r.server.ChunkTimeout = time.Second
-	urls := r.chunkURLs()
-	r.goTo(nil)
-	first := w.openAsFFmpeg(r.limit(), urls[0])
-	wanted, seek := context.WithCancel(r.limit())
-	w.openAsFFmpeg(wanted, urls[1])
-	r.until(func() bool { return r.reporter.Totals()[experience.Failures] >= 2 })
-	var f *feed
-	r.locked(func() { f = r.loaders[0].feed })
-	r.goTo(a).until(func() bool { return f.outwaited[0] == 0 })
-	seek()
-	r.until(func() bool { return f.outwaited[1] == 0 })
-	_, err := io.ReadAll(first)
-	require.NoError(t, err)
-	require.NoError(t, w.call(http.MethodGet, urls[2], "", asFFmpeg...).err)
+	inVirtualTime(t, func(t *testing.T) {
+		w := newWorld(t)
+		w.ladder(3, 0.2)
+		a := w.ap(&fakeAP{send: func(rw http.ResponseWriter, r *http.Request, ask apapi.Ask, rest []byte) {
+			if ask.Request.Chunk.Index == 1 {
+				<-r.Context().Done()
+				return
+			}
+			_, _ = rw.Write(rest)
+		}})
+		r := w.rider().goTo(a)
+		r.server.ChunkTimeout = time.Second
+		urls := r.chunkURLs()
+		r.goTo(nil)
+		first := w.openAsFFmpeg(r.limit(), urls[0])
+		wanted, seek := context.WithCancel(r.limit())
+		w.openAsFFmpeg(wanted, urls[1])
+		r.until(func() bool { return r.reporter.Totals()[experience.Failures] >= 2 })
+		var f *feed
+		r.locked(func() { f = r.loaders[0].feed })
+		r.goTo(a).until(func() bool { return f.outwaited[0] == 0 })
+		seek()
+		r.until(func() bool { return f.outwaited[1] == 0 })
+		_, err := io.ReadAll(first)
+		require.NoError(t, err)
+		require.NoError(t, w.call(http.MethodGet, urls[2], "", asFFmpeg...).err)
+	})
 }
 
 func TestAPlayerMaySeekOverAGap(t *testing.T) {
@@ -173,18 +181,20 @@ func TestAPlayerThatComesBackToAGapSkipsNothingOnceThatIsFilled(t *testing.T) {
 }
 
 func TestVLCIsKeptWaitingForAChunkThatMayYetCome(t *testing.T) {
-	w := newWorld(t)
-	w.ladder(2, 4)
-	a := w.ap(&fakeAP{})
-	r := w.rider().goTo(a)
-	r.server.ChunkTimeout = 20 * time.Millisecond
-	urls := r.chunkURLs()
-	r.goTo(nil)
-	answered := make(chan answer, 1)
-	go func() { answered <- w.call(http.MethodGet, urls[0], "", asVLC...) }()
-	r.until(func() bool { return r.reporter.Totals()[experience.Failures] >= 3 || len(answered) > 0 })
-	r.goTo(a)
-	got := <-answered
-	require.Equal(t, http.StatusOK, got.StatusCode, got.body)
-	require.NoError(t, got.err)
+	inVirtualTime(t, func(t *testing.T) {
+		w := newWorld(t)
+		w.ladder(2, 4)
+		a := w.ap(&fakeAP{})
+		r := w.rider().goTo(a)
+		r.server.ChunkTimeout = 20 * time.Millisecond
+		urls := r.chunkURLs()
+		r.goTo(nil)
+		answered := make(chan answer, 1)
+		go func() { answered <- w.call(http.MethodGet, urls[0], "", asVLC...) }()
+		r.until(func() bool { return r.reporter.Totals()[experience.Failures] >= 3 || len(answered) > 0 })
+		r.goTo(a)
+		got := <-answered
+		require.Equal(t, http.StatusOK, got.StatusCode, got.body)
+		require.NoError(t, got.err)
+	})
 }

@@ -30,52 +30,56 @@ func TestWithoutCellularAWaitEndsOnceItsVersionIsGone(t *testing.T) {
 		"only withdrawn": {originapi.Lookup{State: originapi.Withdrawn, Version: 1}, withdraw, false},
 	} {
 		t.Run(name, func(t *testing.T) {
-			w := newWorld(t)
-			film := w.ladder(2, 4)
-			var refusing atomic.Bool
-			r := w.rider(withCellular(w), func(cfg *Config) { cfg.CellularCap = 1 })
-			r.server.ChunkTimeout = 3 * time.Second
-			r.meters.Allowance.Spend(1)
-			r.followAllowance()
-			urls := r.goTo(w.ap(&fakeAP{unasked: &refusing})).chunkURLs()
-			refusing.Store(true)
-			w.mu.Lock()
-			w.current["film"] = c.now
-			w.mu.Unlock()
-			c.change(w.withheld.Load(), firstOf(film))
-			// The page waits on for as long as a failure has a cause that may pass.
-			mayPass := func() bool { return w.call(http.MethodGet, urls[0], "").Header.Get(server.CauseHeader) != "" }
-			if c.ends {
-				require.Eventually(t, func() bool { return !mayPass() }, longEnough, 10*time.Millisecond)
-				return
-			}
-			require.Eventually(t, func() bool { return mayPass() && r.isLevel() }, longEnough, 10*time.Millisecond)
-			require.True(t, mayPass())
-			refusing.Store(false)
-			require.Eventually(t, func() bool { return w.call(http.MethodGet, urls[0], "").StatusCode == http.StatusOK }, longEnough, 10*time.Millisecond)
+			inVirtualTime(t, func(t *testing.T) {
+				w := newWorld(t)
+				film := w.ladder(2, 4)
+				var refusing atomic.Bool
+				r := w.rider(withCellular(w), func(cfg *Config) { cfg.CellularCap = 1 })
+				r.server.ChunkTimeout = 3 * time.Second
+				r.meters.Allowance.Spend(1)
+				r.followAllowance()
+				urls := r.goTo(w.ap(&fakeAP{unasked: &refusing})).chunkURLs()
+				refusing.Store(true)
+				w.mu.Lock()
+				w.current["film"] = c.now
+				w.mu.Unlock()
+				c.change(w.withheld.Load(), firstOf(film))
+				// The page waits on for as long as a failure has a cause that may pass.
+				mayPass := func() bool { return w.call(http.MethodGet, urls[0], "").Header.Get(server.CauseHeader) != "" }
+				if c.ends {
+					require.Eventually(t, func() bool { return !mayPass() }, longEnough, 10*time.Millisecond)
+					return
+				}
+				require.Eventually(t, func() bool { return mayPass() && r.isLevel() }, longEnough, 10*time.Millisecond)
+				require.True(t, mayPass())
+				refusing.Store(false)
+				require.Eventually(t, func() bool { return w.call(http.MethodGet, urls[0], "").StatusCode == http.StatusOK }, longEnough, 10*time.Millisecond)
+			})
 		})
 	}
 }
 
 func TestAReplacedVersionIsTriedAtTheNextAccessPoint(t *testing.T) {
-	w := newWorld(t)
-	w.ladder(2, 4)
-	var refusing atomic.Bool
-	r := w.rider()
-	urls := r.goTo(w.ap(&fakeAP{unasked: &refusing})).chunkURLs()
-	refusing.Store(true)
-	w.mu.Lock()
-	w.current["film"] = originapi.Lookup{State: originapi.Live, Version: 2}
-	w.mu.Unlock()
-	status := make(chan int, 1)
-	go func() { status <- w.call(http.MethodGet, urls[0], "").StatusCode }()
-	for index := range int32(2) {
-		w.withheld.Load().Set()
-		r.until(r.isLevel)
-		r.goTo(nil).goTo(w.ap(&fakeAP{index: index + 1, unasked: &refusing}))
-	}
-	refusing.Store(false)
-	require.Equal(t, http.StatusOK, <-status)
+	inVirtualTime(t, func(t *testing.T) {
+		w := newWorld(t)
+		w.ladder(2, 4)
+		var refusing atomic.Bool
+		r := w.rider()
+		urls := r.goTo(w.ap(&fakeAP{unasked: &refusing})).chunkURLs()
+		refusing.Store(true)
+		w.mu.Lock()
+		w.current["film"] = originapi.Lookup{State: originapi.Live, Version: 2}
+		w.mu.Unlock()
+		status := make(chan int, 1)
+		go func() { status <- w.call(http.MethodGet, urls[0], "").StatusCode }()
+		for index := range int32(2) {
+			w.withheld.Load().Set()
+			r.until(r.isLevel)
+			r.goTo(nil).goTo(w.ap(&fakeAP{index: index + 1, unasked: &refusing}))
+		}
+		refusing.Store(false)
+		require.Equal(t, http.StatusOK, <-status)
+	})
 }
 
 // retrying gives a browser's view at an access point that brings nothing. The browser has timed out on the first chunk.

@@ -90,40 +90,42 @@ func TestPackagesComeOutAsTheyWentIn(t *testing.T) {
 }
 
 func TestRangesAndErrors(t *testing.T) {
-	w := newWorld(t)
-	film := w.film(3, 0.2)
-	var whole string
-	for _, c := range film.Manifest.Tracks[0].Chunks[:2] {
-		whole += string(w.blobs[c.Hash])
-	}
-	delete(w.blobs, film.Manifest.Tracks[0].Chunks[2].Hash)
-	base := "http://" + w.serve(nil, w.rider(withCellular(w)).Handler())
-	top := w.call(http.MethodGet, base+TitlePath("film"), "")
-	require.Equal(t, "application/vnd.apple.mpegurl", top.Header.Get("Content-Type"))
-	w.film(3, 0.2) // the view stays on its version
-	media := top.beside("chunks.ts")
+	inVirtualTime(t, func(t *testing.T) {
+		w := newWorld(t)
+		film := w.film(3, 0.2)
+		var whole string
+		for _, c := range film.Manifest.Tracks[0].Chunks[:2] {
+			whole += string(w.blobs[c.Hash])
+		}
+		delete(w.blobs, film.Manifest.Tracks[0].Chunks[2].Hash)
+		base := "http://" + w.serve(nil, w.rider(withCellular(w)).Handler())
+		top := w.call(http.MethodGet, base+TitlePath("film"), "")
+		require.Equal(t, "application/vnd.apple.mpegurl", top.Header.Get("Content-Type"))
+		w.film(3, 0.2) // the view stays on its version
+		media := top.beside("chunks.ts")
 
-	got := w.call(http.MethodGet, media, "", "Range", "bytes=19990-20009")
-	require.Equal(t, http.StatusPartialContent, got.StatusCode)
-	require.Equal(t, "bytes 19990-20009/60000", got.Header.Get("Content-Range"))
-	require.Equal(t, whole[19990:20010], got.body)
-	require.Equal(t, int64(60000), w.call(http.MethodHead, media, "").ContentLength)
+		got := w.call(http.MethodGet, media, "", "Range", "bytes=19990-20009")
+		require.Equal(t, http.StatusPartialContent, got.StatusCode)
+		require.Equal(t, "bytes 19990-20009/60000", got.Header.Get("Content-Range"))
+		require.Equal(t, whole[19990:20010], got.body)
+		require.Equal(t, int64(60000), w.call(http.MethodHead, media, "").ContentLength)
 
-	got = w.call(http.MethodGet, media, "")
-	require.ErrorIs(t, got.err, io.ErrUnexpectedEOF, "a body that can't be finished must not look whole")
-	require.True(t, whole == got.body)
-	got = w.call(http.MethodGet, media, "", "Range", "bytes=40000-")
-	require.Equal(t, http.StatusServiceUnavailable, got.StatusCode)
-	require.Contains(t, got.body, "it was purged")
-	got = w.call(http.MethodGet, media, "", "Range", "bytes=40000-", "Icy-MetaData", "1")
-	require.Equal(t, http.StatusPartialContent, got.StatusCode, "ffmpeg gets its header before the chunk is there")
-	require.ErrorIs(t, got.err, io.ErrUnexpectedEOF)
+		got = w.call(http.MethodGet, media, "")
+		require.ErrorIs(t, got.err, io.ErrUnexpectedEOF, "a body that can't be finished must not look whole")
+		require.True(t, whole == got.body)
+		got = w.call(http.MethodGet, media, "", "Range", "bytes=40000-")
+		require.Equal(t, http.StatusServiceUnavailable, got.StatusCode)
+		require.Contains(t, got.body, "it was purged")
+		got = w.call(http.MethodGet, media, "", "Range", "bytes=40000-", "Icy-MetaData", "1")
+		require.Equal(t, http.StatusPartialContent, got.StatusCode, "ffmpeg gets its header before the chunk is there")
+		require.ErrorIs(t, got.err, io.ErrUnexpectedEOF)
 
-	require.Equal(t, http.StatusRequestedRangeNotSatisfiable, w.call(http.MethodGet, media, "", "Range", "bytes=60000-").StatusCode)
-	require.Equal(t, http.StatusNotFound, w.call(http.MethodGet, top.beside("other.ts"), "").StatusCode)
-	require.Equal(t, http.StatusNotFound, w.call(http.MethodGet, base+TitlePath("other"), "").StatusCode)
-	require.Equal(t, http.StatusGone, w.call(http.MethodGet, base+"/views/old/index.m3u8", "").StatusCode)
-	require.Equal(t, http.StatusBadRequest, w.call(http.MethodGet, base+TitlePath("film")+"?label=one", "").StatusCode)
-	require.Equal(t, http.StatusOK, w.call(http.MethodPut, base+"/route", "[4, 2]").StatusCode)
-	require.Equal(t, http.StatusBadRequest, w.call(http.MethodPut, base+"/route", "[-4]").StatusCode)
+		require.Equal(t, http.StatusRequestedRangeNotSatisfiable, w.call(http.MethodGet, media, "", "Range", "bytes=60000-").StatusCode)
+		require.Equal(t, http.StatusNotFound, w.call(http.MethodGet, top.beside("other.ts"), "").StatusCode)
+		require.Equal(t, http.StatusNotFound, w.call(http.MethodGet, base+TitlePath("other"), "").StatusCode)
+		require.Equal(t, http.StatusGone, w.call(http.MethodGet, base+"/views/old/index.m3u8", "").StatusCode)
+		require.Equal(t, http.StatusBadRequest, w.call(http.MethodGet, base+TitlePath("film")+"?label=one", "").StatusCode)
+		require.Equal(t, http.StatusOK, w.call(http.MethodPut, base+"/route", "[4, 2]").StatusCode)
+		require.Equal(t, http.StatusBadRequest, w.call(http.MethodPut, base+"/route", "[-4]").StatusCode)
+	})
 }

@@ -138,7 +138,9 @@ func TestKnownIssueABrowserThatLeavesWithAFilmsEndInHandCountsAllOfIt(t *testing
 }
 
 func TestKnownIssueAHorizonEndsALostVersionsViewOnATabletThatMissedPurges(t *testing.T) {
-	known.Bug(t, playsBehindAHorizon(t, false, false), "the view has ended, though no purge was of its version")
+	inVirtualTime(t, func(t *testing.T) {
+		known.Bug(t, playsBehindAHorizon(t, false, false), "the view has ended, though no purge was of its version")
+	})
 }
 
 func TestKnownIssueATabletWithNoCellularReturnsFromATrialWithItsViews(t *testing.T) {

@@ -84,47 +84,53 @@ func (r *rider) playLadder(film *publish.Package) (rungs []int) {
 }
 
 func TestLadderPlaysItsLargestRungWhereThereIsRoom(t *testing.T) {
-	w := newWorld(t)
-	film := w.ladder(6, 0.5)
-	var handed []int
-	r := w.rider(withCellular(w), func(c *Config) {
-		c.Observer.Handed = func(h Handover) { handed = append(handed, h.Rung) }
-	})
-	require.Equal(t, make([]int, 6), r.playLadder(film))
-	r.locked(func() {
-		require.Equal(t, make([]int, 6), handed)
-		require.Equal(t, []apapi.View{{Track: film.Manifest.Tracks[2].ID, Chunks: 6}}, r.visitor.watched)
+	inVirtualTime(t, func(t *testing.T) {
+		w := newWorld(t)
+		film := w.ladder(6, 0.5)
+		var handed []int
+		r := w.rider(withCellular(w), func(c *Config) {
+			c.Observer.Handed = func(h Handover) { handed = append(handed, h.Rung) }
+		})
+		require.Equal(t, make([]int, 6), r.playLadder(film))
+		r.locked(func() {
+			require.Equal(t, make([]int, 6), handed)
+			require.Equal(t, []apapi.View{{Track: film.Manifest.Tracks[2].ID, Chunks: 6}}, r.visitor.watched)
+		})
 	})
 }
 
 func TestLadderStepsDownWhereOnlyItsSmallestRungComes(t *testing.T) {
-	w := newWorld(t)
-	film := w.ladder(3, 0.5)
-	smallest := film.Manifest.Tracks[0]
-	w.sendOnly(smallest.Chunks)
-	r := w.rider(withCellular(w))
-	require.Equal(t, []int{2, 2, 2}, r.playLadder(film))
-	r.locked(func() {
-		for _, transfer := range r.transfers {
-			require.Equal(t, 2, transfer.Rung)
-			require.Equal(t, smallest.Playlist, transfer.Track)
-		}
-		require.Equal(t, []apapi.View{{Track: film.Manifest.Tracks[2].ID, Chunks: 3}}, r.visitor.watched, "it counts for the largest")
+	inVirtualTime(t, func(t *testing.T) {
+		w := newWorld(t)
+		film := w.ladder(3, 0.5)
+		smallest := film.Manifest.Tracks[0]
+		w.sendOnly(smallest.Chunks)
+		r := w.rider(withCellular(w))
+		require.Equal(t, []int{2, 2, 2}, r.playLadder(film))
+		r.locked(func() {
+			for _, transfer := range r.transfers {
+				require.Equal(t, 2, transfer.Rung)
+				require.Equal(t, smallest.Playlist, transfer.Track)
+			}
+			require.Equal(t, []apapi.View{{Track: film.Manifest.Tracks[2].ID, Chunks: 3}}, r.visitor.watched, "it counts for the largest")
+		})
 	})
 }
 
 func TestLadderIsLookedForInEveryRung(t *testing.T) {
-	w := newWorld(t)
-	film := w.ladder(6, 0.5)
-	r := w.rider().goTo(w.ap(&fakeAP{}))
-	require.Len(t, r.playLadder(film), 6)
-	offered := map[string]bool{}
-	r.locked(func() {
-		for _, e := range r.eventsSoFar() {
-			if e.Chunks != nil {
-				offered[film.Manifest.Track(e.Track).Playlist] = true
+	inVirtualTime(t, func(t *testing.T) {
+		w := newWorld(t)
+		film := w.ladder(6, 0.5)
+		r := w.rider().goTo(w.ap(&fakeAP{}))
+		require.Len(t, r.playLadder(film), 6)
+		offered := map[string]bool{}
+		r.locked(func() {
+			for _, e := range r.eventsSoFar() {
+				if e.Chunks != nil {
+					offered[film.Manifest.Track(e.Track).Playlist] = true
+				}
 			}
-		}
+		})
+		require.Len(t, offered, 3)
 	})
-	require.Len(t, offered, 3)
 }

@@ -119,65 +119,70 @@ func TestALicenceComesAfterTheModemsConnectionsHaveDied(t *testing.T) {
 }
 
 func TestASlowLicenceServerIsHeardThroughTheAccessPoint(t *testing.T) {
-	w := newWorld(t)
-	overdue := make(chan struct{})
-	noteOverdue := sync.OnceFunc(func() { close(overdue) })
-	direct := w.webServer(func(_ http.ResponseWriter, r *http.Request) {
-		_, _ = io.Copy(io.Discard, r.Body) // Only then does a server see its client go.
-		noteOverdue()
-		<-r.Context().Done()
+	inVirtualTime(t, func(t *testing.T) {
+		w := newWorld(t)
+		overdue := make(chan struct{})
+		noteOverdue := sync.OnceFunc(func() { close(overdue) })
+		direct := w.webServer(func(_ http.ResponseWriter, r *http.Request) {
+			_, _ = io.Copy(io.Discard, r.Body) // Only then does a server see its client go.
+			noteOverdue()
+			<-r.Context().Done()
+		})
+		r := w.rider(withCellular(w), func(c *Config) { c.LicenceServer = direct })
+		r.goTo(w.ap(&fakeAP{routes: w.passingLicences(func(rw http.ResponseWriter, _ *http.Request) {
+			<-overdue
+			fmt.Fprint(rw, "roadside")
+		})}))
+		require.Equal(t, "roadside", w.call(http.MethodPost, r.address()+server.LicencePath, "challenge").body)
 	})
-	r := w.rider(withCellular(w), func(c *Config) { c.LicenceServer = direct })
-	r.goTo(w.ap(&fakeAP{routes: w.passingLicences(func(rw http.ResponseWriter, _ *http.Request) {
-		<-overdue
-		fmt.Fprint(rw, "roadside")
-	})}))
-	require.Equal(t, "roadside", w.call(http.MethodPost, r.address()+server.LicencePath, "challenge").body)
 }
 
 func TestALicenceComesOverCellularBesideASilentAccessPoint(t *testing.T) {
-	w := newWorld(t)
-	direct := w.webServer(func(rw http.ResponseWriter, _ *http.Request) { fmt.Fprint(rw, "cellular") })
-	r := w.rider(withCellular(w), func(c *Config) { c.LicenceServer = direct })
-	r.goTo(w.ap(&fakeAP{routes: w.passingLicences(func(_ http.ResponseWriter, r *http.Request) { <-r.Context().Done() })}))
-	require.Equal(t, "cellular", w.call(http.MethodPost, r.address()+server.LicencePath, "").body)
+	inVirtualTime(t, func(t *testing.T) {
+		w := newWorld(t)
+		direct := w.webServer(func(rw http.ResponseWriter, _ *http.Request) { fmt.Fprint(rw, "cellular") })
+		r := w.rider(withCellular(w), func(c *Config) { c.LicenceServer = direct })
+		r.goTo(w.ap(&fakeAP{routes: w.passingLicences(func(_ http.ResponseWriter, r *http.Request) { <-r.Context().Done() })}))
+		require.Equal(t, "cellular", w.call(http.MethodPost, r.address()+server.LicencePath, "").body)
+	})
 }
 
 // The first request is answered only after its repeat, if at all.
 func TestTheLicenceOfEitherOfTwoRequestsIsTaken(t *testing.T) {
-	t.Parallel()
 	for _, ways := range []string{"roadside", "cellular", "roadside and cellular"} {
 		for name, refusesRepeats := range map[string]bool{"the first hangs": false, "the repeat is refused": true} {
 			t.Run(ways+", "+name, func(t *testing.T) {
-				w := newWorld(t)
-				var asked atomic.Int32
-				refused := make(chan struct{})
-				noteRefused := sync.OnceFunc(func() { close(refused) })
-				vendor := func(rw http.ResponseWriter, r *http.Request) {
-					_, _ = io.Copy(io.Discard, r.Body)
-					switch {
-					case asked.Add(1) == 1:
-						select {
-						case <-refused:
-						case <-r.Context().Done():
+				inVirtualTime(t, func(t *testing.T) {
+					w := newWorld(t)
+					var asked atomic.Int32
+					refused := make(chan struct{})
+					noteRefused := sync.OnceFunc(func() { close(refused) })
+					vendor := func(rw http.ResponseWriter, r *http.Request) {
+						_, _ = io.Copy(io.Discard, r.Body)
+						switch {
+						case asked.Add(1) == 1:
+							select {
+							case <-refused:
+							case <-r.Context().Done():
+							}
+						case refusesRepeats:
+							http.Error(rw, "a repeat", http.StatusForbidden)
+							time.AfterFunc(200*time.Millisecond, noteRefused)
+							return
 						}
-					case refusesRepeats:
-						http.Error(rw, "a repeat", http.StatusForbidden)
-						time.AfterFunc(200*time.Millisecond, noteRefused)
-						return
+						fmt.Fprint(rw, "licence")
 					}
-					fmt.Fprint(rw, "licence")
-				}
-				r := w.rider(withCellular(w), func(c *Config) {
-					if ways != "roadside" {
-						c.LicenceServer = w.webServer(vendor)
+					r := w.rider(withCellular(w), func(c *Config) {
+						if ways != "roadside" {
+							c.LicenceServer = w.webServer(vendor)
+						}
+					})
+					if ways != "cellular" {
+						r.goTo(w.ap(&fakeAP{routes: w.passingLicences(vendor)}))
 					}
+					require.Equal(t, "licence", w.call(http.MethodPost, r.address()+server.LicencePath, "challenge").body)
+					require.EqualValues(t, 2, asked.Load())
 				})
-				if ways != "cellular" {
-					r.goTo(w.ap(&fakeAP{routes: w.passingLicences(vendor)}))
-				}
-				require.Equal(t, "licence", w.call(http.MethodPost, r.address()+server.LicencePath, "challenge").body)
-				require.EqualValues(t, 2, asked.Load())
 			})
 		}
 	}

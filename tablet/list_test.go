@@ -44,23 +44,25 @@ func newAuthority(w *world) *trust.Authority {
 }
 
 func TestRevocationsArriveAfterAFailureAndOverASlowLink(t *testing.T) {
-	w := newWorld(t)
-	list, err := wire.CBOR.Marshal(w.withheld.Load().Revoke(stolenAP.Subject(), ""))
-	require.NoError(t, err)
-	var failed atomic.Bool
-	trickle := func(rw http.ResponseWriter, r *http.Request) {
-		if !failed.Swap(true) {
-			rw.WriteHeader(http.StatusServiceUnavailable)
-			return
+	inVirtualTime(t, func(t *testing.T) {
+		w := newWorld(t)
+		list, err := wire.CBOR.Marshal(w.withheld.Load().Revoke(stolenAP.Subject(), ""))
+		require.NoError(t, err)
+		var failed atomic.Bool
+		trickle := func(rw http.ResponseWriter, r *http.Request) {
+			if !failed.Swap(true) {
+				rw.WriteHeader(http.StatusServiceUnavailable)
+				return
+			}
+			for i := range list {
+				_, _ = rw.Write(list[i : i+1])
+				_ = http.NewResponseController(rw).Flush()
+				pause.For(r.Context(), (link.AnswerWithin+time.Second)/time.Duration(len(list)))
+			}
 		}
-		for i := range list {
-			_, _ = rw.Write(list[i : i+1])
-			_ = http.NewResponseController(rw).Flush()
-			pause.For(r.Context(), (link.AnswerWithin+time.Second)/time.Duration(len(list)))
-		}
-	}
-	r := w.rider().goTo(w.ap(&fakeAP{routes: map[string]http.Handler{originapi.PathWithheld: http.HandlerFunc(trickle)}}))
-	r.until(func() bool { return r.withheld.List.Revokes(stolenAP) })
+		r := w.rider().goTo(w.ap(&fakeAP{routes: map[string]http.Handler{originapi.PathWithheld: http.HandlerFunc(trickle)}}))
+		r.until(func() bool { return r.withheld.List.Revokes(stolenAP) })
+	})
 }
 
 // busyOnce refuses the first thing that it is handed.
@@ -77,12 +79,14 @@ func (b *busyOnce) Return(ctx context.Context, r originapi.Return) error {
 }
 
 func TestATabletHandsBackThroughTheAccessPointWhatARestoreUndid(t *testing.T) {
-	w := newWorld(t)
-	r, list := w.rider(), w.withheld.Load()
-	require.NoError(t, r.withheld.List.Take(list.Revoke(stolenAP.Subject(), "")))
-	list.Restore(2)
-	r.goTo(w.ap(&fakeAP{list: &busyOnce{Origin: list}})).until(func() bool { return list.Version().Revision > 0 })
-	require.True(t, r.withheld.List.Revokes(stolenAP))
+	inVirtualTime(t, func(t *testing.T) {
+		w := newWorld(t)
+		r, list := w.rider(), w.withheld.Load()
+		require.NoError(t, r.withheld.List.Take(list.Revoke(stolenAP.Subject(), "")))
+		list.Restore(2)
+		r.goTo(w.ap(&fakeAP{list: &busyOnce{Origin: list}})).until(func() bool { return list.Version().Revision > 0 })
+		require.True(t, r.withheld.List.Revokes(stolenAP))
+	})
 }
 
 // A blankSite has no list at all.
@@ -110,24 +114,26 @@ func TestATabletTellsACutOffSiteWhoIsRevoked(t *testing.T) {
 }
 
 func TestATabletTellsASiteThatRefusesItThatItHasBeenEnrolledAgain(t *testing.T) {
-	h := holdFilm(newWorld(t))
-	stale := withholdtest.New(h.w.authority, "first")
-	refusal := revocationOf(h.list(), bus)
-	h.enrol()
-	h.start()
-	h.list().Revoke(bus, h.cfg.Bundle.Shown().Serial)
-	h.passSite()
+	inVirtualTime(t, func(t *testing.T) {
+		h := holdFilm(newWorld(t))
+		stale := withholdtest.New(h.w.authority, "first")
+		refusal := revocationOf(h.list(), bus)
+		h.enrol()
+		h.start()
+		h.list().Revoke(bus, h.cfg.Bundle.Shown().Serial)
+		h.passSite()
 
-	refusing := &fakeAP{list: stale}
-	refusing.refusal.Store(refusal)
-	h.moves <- h.w.ap(refusing)
-	require.Eventually(t, func() bool { return len(stale.Returns()) > 0 }, longEnough, 10*time.Millisecond)
-	told := withhold.Open(withhold.Config{Bundle: h.cfg.Bundle})
-	require.NoError(t, told.Hear(originapi.Parts{refusal.Proof}))
-	require.True(t, told.Revokes(h.cfg.Bundle.Shown()))
-	require.NoError(t, told.Hear(stale.Returns()[0].Parts))
-	require.False(t, told.Revokes(h.cfg.Bundle.Shown()))
-	h.requirePlays()
+		refusing := &fakeAP{list: stale}
+		refusing.refusal.Store(refusal)
+		h.moves <- h.w.ap(refusing)
+		require.Eventually(t, func() bool { return len(stale.Returns()) > 0 }, longEnough, 10*time.Millisecond)
+		told := withhold.Open(withhold.Config{Bundle: h.cfg.Bundle})
+		require.NoError(t, told.Hear(originapi.Parts{refusal.Proof}))
+		require.True(t, told.Revokes(h.cfg.Bundle.Shown()))
+		require.NoError(t, told.Hear(stale.Returns()[0].Parts))
+		require.False(t, told.Revokes(h.cfg.Bundle.Shown()))
+		h.requirePlays()
+	})
 }
 
 func TestAPurgedViewStaysEndedOnceTheListHasLostThePurge(t *testing.T) {
@@ -174,28 +180,32 @@ func TestATabletForgetsWhatAnotherClusterWithItsKeysWithheld(t *testing.T) {
 		}, true},
 	} {
 		t.Run(name, func(t *testing.T) {
-			h := holdFilm(newWorld(t))
-			h.list().Purge(h.film)
-			h.revoke()
-			h.passSite()
-			h.w.withheld.Store(withholdtest.New(h.w.authority, "second"))
-			h.list().Revoke(stolenAP.Subject(), "")
-			c.meet(h)
-			h.start()
-			require.Equal(t, c.forgets, !h.withheld.IsBanned())
-			require.Equal(t, c.forgets, !h.withheld.List.Ends(withheld.Grant{First: h.film}))
-			require.False(t, h.plays(), "the view that was purged stays ended")
-			require.Equal(t, c.forgets, h.withheld.List.Revokes(stolenAP), "it has the new cluster's first entries")
+			inVirtualTime(t, func(t *testing.T) {
+				h := holdFilm(newWorld(t))
+				h.list().Purge(h.film)
+				h.revoke()
+				h.passSite()
+				h.w.withheld.Store(withholdtest.New(h.w.authority, "second"))
+				h.list().Revoke(stolenAP.Subject(), "")
+				c.meet(h)
+				h.start()
+				require.Equal(t, c.forgets, !h.withheld.IsBanned())
+				require.Equal(t, c.forgets, !h.withheld.List.Ends(withheld.Grant{First: h.film}))
+				require.False(t, h.plays(), "the view that was purged stays ended")
+				require.Equal(t, c.forgets, h.withheld.List.Revokes(stolenAP), "it has the new cluster's first entries")
+			})
 		})
 		t.Run(name+", with a view that only the ban has stopped", func(t *testing.T) {
-			h := holdFilm(newWorld(t))
-			h.revoke()
-			h.passSite()
-			h.w.withheld.Store(withholdtest.New(h.w.authority, "second"))
-			h.list().Revoke(stolenAP.Subject(), "")
-			c.meet(h)
-			h.start()
-			require.Equal(t, c.forgets, h.plays())
+			inVirtualTime(t, func(t *testing.T) {
+				h := holdFilm(newWorld(t))
+				h.revoke()
+				h.passSite()
+				h.w.withheld.Store(withholdtest.New(h.w.authority, "second"))
+				h.list().Revoke(stolenAP.Subject(), "")
+				c.meet(h)
+				h.start()
+				require.Equal(t, c.forgets, h.plays())
+			})
 		})
 	}
 }
@@ -276,7 +286,9 @@ func playsBehindAHorizon(t *testing.T, hearsThePurge, isOfTheFilm bool) bool {
 
 func TestAHorizonEndsNoViewOnATabletThatHasHeardEveryPurge(t *testing.T) {
 	for name, isPurged := range map[string]bool{"its version is only lost": false, "it is purged": true} {
-		t.Run(name, func(t *testing.T) { require.Equal(t, !isPurged, playsBehindAHorizon(t, true, isPurged)) })
+		t.Run(name, func(t *testing.T) {
+			inVirtualTime(t, func(t *testing.T) { require.Equal(t, !isPurged, playsBehindAHorizon(t, true, isPurged)) })
+		})
 	}
 }
 
@@ -296,8 +308,10 @@ func backFromATrial(t *testing.T) *heldFilm {
 }
 
 func TestATabletThatReturnsFromATrialHeedsItsOriginsPurges(t *testing.T) {
-	h := backFromATrial(t)
-	h.start(withCellular(h.w))
-	require.Eventually(t, func() bool { return !h.plays() }, longEnough, 10*time.Millisecond)
-	h.requireEnded("purged")
+	inVirtualTime(t, func(t *testing.T) {
+		h := backFromATrial(t)
+		h.start(withCellular(h.w))
+		require.Eventually(t, func() bool { return !h.plays() }, longEnough, 10*time.Millisecond)
+		h.requireEnded("purged")
+	})
 }

@@ -34,14 +34,16 @@ func TestAnAccessPointThatHasLostTheOriginIsGivenTheSignedManifestEvenAfterARest
 }
 
 func TestAnAccessPointThatLosesTheOriginAfterTheLookIsGivenTheManifestAtItsFirstRefusal(t *testing.T) {
-	w := newWorld(t)
-	film := w.film(3, 4)
-	var lacking atomic.Bool
-	lacking.Store(true)
-	r := w.rider().goTo(w.ap(&fakeAP{unasked: &lacking, manifest: func(*http.Request, apapi.SignedManifest) (bool, error) {
-		lacking.Store(false)
-		return true, nil
-	}}))
-	r.play(r.watch(0), film, 0, 1)
-	require.False(t, lacking.Load())
+	inVirtualTime(t, func(t *testing.T) {
+		w := newWorld(t)
+		film := w.film(3, 4)
+		var lacking atomic.Bool
+		lacking.Store(true)
+		r := w.rider().goTo(w.ap(&fakeAP{unasked: &lacking, manifest: func(*http.Request, apapi.SignedManifest) (bool, error) {
+			lacking.Store(false)
+			return true, nil
+		}}))
+		r.play(r.watch(0), film, 0, 1)
+		require.False(t, lacking.Load())
+	})
 }

@@ -121,19 +121,21 @@ func TestEachChunkCountsOnceThroughStopsKillsRepeatsAndSwaps(t *testing.T) {
 }
 
 func TestAChunkThatGoesOutAsTheTabletStopsIsCounted(t *testing.T) {
-	w := newWorld(t)
-	film := w.film(40, 4)
-	r := w.rider(withRoom(6), withSpool(t.TempDir())).goTo(w.ap(&fakeAP{}))
-	view, ctx := r.beginFilm(), r.limit()
-	require.True(t, r.give(ctx, view, 0) && r.give(ctx, view, 1))
-	given := make(chan bool)
-	go func() { given <- r.give(ctx, view, 2) }()
-	r.until(func() bool {
-		return r.loaders[0].feed.waiting[2] > 0 && r.held.chunks[film.Manifest.Tracks[0].Chunks[2].Hash] != nil
+	inVirtualTime(t, func(t *testing.T) {
+		w := newWorld(t)
+		film := w.film(40, 4)
+		r := w.rider(withRoom(6), withSpool(t.TempDir())).goTo(w.ap(&fakeAP{}))
+		view, ctx := r.beginFilm(), r.limit()
+		require.True(t, r.give(ctx, view, 0) && r.give(ctx, view, 1))
+		given := make(chan bool)
+		go func() { given <- r.give(ctx, view, 2) }()
+		r.until(func() bool {
+			return r.loaders[0].feed.waiting[2] > 0 && r.held.chunks[film.Manifest.Tracks[0].Chunks[2].Hash] != nil
+		})
+		r.halt()
+		require.True(t, <-given)
+		require.InDelta(t, 12, w.paidFor(r.cfg.Spool), 1e-6)
 	})
-	r.halt()
-	require.True(t, <-given)
-	require.InDelta(t, 12, w.paidFor(r.cfg.Spool), 1e-6)
 }
 
 func TestTabletsFromOneImageEachCountAndTheImageOnce(t *testing.T) {

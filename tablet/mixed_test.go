@@ -38,26 +38,28 @@ func (r *rider) chunkURLs() []string {
 }
 
 func TestStockPlayerGetsTheTabletsChoiceInOneVariant(t *testing.T) {
-	w := newWorld(t)
-	film := w.ladder(4, 0.5)
-	w.sendOnly(film.Manifest.Tracks[0].Chunks)
-	r := w.rider(withCellular(w))
-	urls := r.chunkURLs()
-	require.Len(t, urls, 4)
-	w.ladder(4, 0.5) // The view stays on its version.
-	for i, address := range urls {
-		got := w.call(http.MethodGet, address, "", "Range", "bytes=100-")
-		require.Equal(t, http.StatusOK, got.StatusCode, "a range could be of another rung")
-		require.NoError(t, film.Manifest.Tracks[0].Chunks[i].Verify([]byte(got.body)))
-	}
+	inVirtualTime(t, func(t *testing.T) {
+		w := newWorld(t)
+		film := w.ladder(4, 0.5)
+		w.sendOnly(film.Manifest.Tracks[0].Chunks)
+		r := w.rider(withCellular(w))
+		urls := r.chunkURLs()
+		require.Len(t, urls, 4)
+		w.ladder(4, 0.5) // The view stays on its version.
+		for i, address := range urls {
+			got := w.call(http.MethodGet, address, "", "Range", "bytes=100-")
+			require.Equal(t, http.StatusOK, got.StatusCode, "a range could be of another rung")
+			require.NoError(t, film.Manifest.Tracks[0].Chunks[i].Verify([]byte(got.body)))
+		}
 
-	published := w.call(http.MethodGet, r.address()+"/titles/film/published.m3u8", "")
-	top, err := hls.Parse("index.m3u8", []byte(published.body))
-	require.NoError(t, err)
-	require.Len(t, top.Renditions, 3)
-	for _, name := range []string{"1", "0.4", "0.-1", "0.", "x", "99999999999.0"} {
-		require.Equal(t, http.StatusNotFound, w.call(http.MethodGet, published.beside("0.m3u8")+"?mixed="+name, "").StatusCode, name)
-	}
+		published := w.call(http.MethodGet, r.address()+"/titles/film/published.m3u8", "")
+		top, err := hls.Parse("index.m3u8", []byte(published.body))
+		require.NoError(t, err)
+		require.Len(t, top.Renditions, 3)
+		for _, name := range []string{"1", "0.4", "0.-1", "0.", "x", "99999999999.0"} {
+			require.Equal(t, http.StatusNotFound, w.call(http.MethodGet, published.beside("0.m3u8")+"?mixed="+name, "").StatusCode, name)
+		}
+	})
 }
 
 func TestHeaderComesBeforeAMissingChunkAndNoWrongByteAfterIt(t *testing.T) {
@@ -110,40 +112,44 @@ func TestSkipOfOneChunkIsASeek(t *testing.T) {
 }
 
 func TestPlayerThatComesBackFromAPauseIsGivenTime(t *testing.T) {
-	w := newWorld(t)
-	w.ladder(8, 0.2)
-	r := w.rider().goTo(w.ap(&fakeAP{}))
-	urls := r.chunkURLs()
-	w.call(http.MethodGet, urls[0], "")
-	r.until(func() bool { return r.now() > r.loaders[0].due+pausedAfter })
-	back := r.now()
-	w.call(http.MethodGet, urls[1], "")
-	r.locked(func() { require.Greater(t, r.loaders[0].due, back+resumeLead) })
+	inVirtualTime(t, func(t *testing.T) {
+		w := newWorld(t)
+		w.ladder(8, 0.2)
+		r := w.rider().goTo(w.ap(&fakeAP{}))
+		urls := r.chunkURLs()
+		w.call(http.MethodGet, urls[0], "")
+		r.until(func() bool { return r.now() > r.loaders[0].due+pausedAfter })
+		back := r.now()
+		w.call(http.MethodGet, urls[1], "")
+		r.locked(func() { require.Greater(t, r.loaders[0].due, back+resumeLead) })
+	})
 }
 
 func TestFlickingThroughTitlesLeavesOnlyTheLastReadingAhead(t *testing.T) {
-	w := newWorld(t)
-	w.film(30, 4)
-	r := w.rider().goTo(w.ap(&fakeAP{}))
-	address := r.address()
-	ask := func(top answer, index int) {
-		got := w.call(http.MethodGet, top.beside("chunks.ts"), "", "Range", fmt.Sprintf("bytes=%d-%[1]d", index*chunkBytes))
-		require.Equal(t, http.StatusPartialContent, got.StatusCode)
-	}
-	var tops []answer
-	earlierTimesOut := math.Inf(1)
-	for range 4 {
-		tops = append(tops, w.call(http.MethodGet, address+TitlePath("film"), ""))
-		ask(tops[len(tops)-1], 0)
-		r.until(func() bool { return len(r.loaders) == 1 })
-		r.locked(func() {
-			require.Less(t, r.now(), earlierTimesOut, "the earlier one did not just time out")
-			earlierTimesOut = r.loaders[0].idle
-		})
-	}
-	ask(tops[0], 1)
-	ask(tops[3], 1)
-	r.locked(func() { require.Len(t, r.loaders, 2, "two that both play both read ahead") })
+	inVirtualTime(t, func(t *testing.T) {
+		w := newWorld(t)
+		w.film(30, 4)
+		r := w.rider().goTo(w.ap(&fakeAP{}))
+		address := r.address()
+		ask := func(top answer, index int) {
+			got := w.call(http.MethodGet, top.beside("chunks.ts"), "", "Range", fmt.Sprintf("bytes=%d-%[1]d", index*chunkBytes))
+			require.Equal(t, http.StatusPartialContent, got.StatusCode)
+		}
+		var tops []answer
+		earlierTimesOut := math.Inf(1)
+		for range 4 {
+			tops = append(tops, w.call(http.MethodGet, address+TitlePath("film"), ""))
+			ask(tops[len(tops)-1], 0)
+			r.until(func() bool { return len(r.loaders) == 1 })
+			r.locked(func() {
+				require.Less(t, r.now(), earlierTimesOut, "the earlier one did not just time out")
+				earlierTimesOut = r.loaders[0].idle
+			})
+		}
+		ask(tops[0], 1)
+		ask(tops[3], 1)
+		r.locked(func() { require.Len(t, r.loaders, 2, "two that both play both read ahead") })
+	})
 }
 
 func TestPlayerThatHangsUpAfterTheNextHasBegunStopsReadingAhead(t *testing.T) {

@@ -52,33 +52,35 @@ func (w *world) site(r *rider) *site {
 }
 
 func TestTheListComesOnlyWhenItChangesAndOutlastsARestart(t *testing.T) {
-	w := newWorld(t)
-	w.list("a/b", "<script>")
-	var downloads atomic.Int32
-	a := w.ap(&fakeAP{blob: func(rw http.ResponseWriter, r *http.Request) {
-		downloads.Add(1)
-		w.blob(rw, r)
-	}})
-	spool := t.TempDir()
-	inSpool := func(c *Config) { c.Spool = spool }
-	r := w.rider(inSpool).goTo(a)
-	s := w.site(r)
-	const both = `[
+	inVirtualTime(t, func(t *testing.T) {
+		w := newWorld(t)
+		w.list("a/b", "<script>")
+		var downloads atomic.Int32
+		a := w.ap(&fakeAP{blob: func(rw http.ResponseWriter, r *http.Request) {
+			downloads.Add(1)
+			w.blob(rw, r)
+		}})
+		spool := t.TempDir()
+		inSpool := func(c *Config) { c.Spool = spool }
+		r := w.rider(inSpool).goTo(a)
+		s := w.site(r)
+		const both = `[
 		{"name": "a/b", "seconds": 1500, "published": "1970-01-01T00:00:00Z", "play": "./titles/a%2Fb/index.m3u8"},
 		{"name": "<script>", "seconds": 2477, "published": "1970-01-01T00:00:01Z", "play": "./titles/%3Cscript%3E/index.m3u8"}]`
-	require.JSONEq(t, `{"current": true, "titles": `+both+`}`, w.call(http.MethodGet, s.url+"/titles", "").body)
-	require.Contains(t, w.call(http.MethodGet, s.url+"/titles", "").body, "a/b")
-	require.EqualValues(t, 1, downloads.Load())
+		require.JSONEq(t, `{"current": true, "titles": `+both+`}`, w.call(http.MethodGet, s.url+"/titles", "").body)
+		require.Contains(t, w.call(http.MethodGet, s.url+"/titles", "").body, "a/b")
+		require.EqualValues(t, 1, downloads.Load())
 
-	r.halt()
-	w.list()
-	r = w.rider(inSpool)
-	s.handler.Store(r.Handler())
-	require.JSONEq(t, `{"current": false, "titles": `+both+`}`, w.call(http.MethodGet, s.url+"/titles", "").body)
-	r.goTo(a)
-	require.Eventually(t, func() bool {
-		return w.call(http.MethodGet, s.url+"/titles", "").body == `{"current":true,"titles":[]}`
-	}, longEnough, 10*time.Millisecond)
+		r.halt()
+		w.list()
+		r = w.rider(inSpool)
+		s.handler.Store(r.Handler())
+		require.JSONEq(t, `{"current": false, "titles": `+both+`}`, w.call(http.MethodGet, s.url+"/titles", "").body)
+		r.goTo(a)
+		require.Eventually(t, func() bool {
+			return w.call(http.MethodGet, s.url+"/titles", "").body == `{"current":true,"titles":[]}`
+		}, longEnough, 10*time.Millisecond)
+	})
 }
 
 func TestBookmarksOutlastARestartAndAreKeptFromOtherSites(t *testing.T) {

@@ -35,27 +35,31 @@ func withLateSound(t *testing.T) (r *rider, ask func(chunk string), release func
 }
 
 func TestAStockPlayersWaitForSoundIsOneStall(t *testing.T) {
-	r, ask, release := withLateSound(t)
-	asked, answered := time.Now(), make(chan struct{})
-	go func() {
-		defer close(answered)
-		ask("e2")
-	}()
-	r.until(func() bool { return r.reporter.Totals()[experience.StalledSeconds] > 0.5 })
-	ask("p2") // More picture doesn't end it.
-	r.until(func() bool { return r.reporter.Totals()[experience.StalledSeconds] > 2 })
-	release()
-	<-answered
-	r.locked(func() {
-		require.EqualValues(t, 1, r.reporter.Totals()[experience.Stalls])
-		require.Less(t, r.reporter.Totals()[experience.StalledSeconds], time.Since(asked).Seconds())
+	inVirtualTime(t, func(t *testing.T) {
+		r, ask, release := withLateSound(t)
+		asked, answered := time.Now(), make(chan struct{})
+		go func() {
+			defer close(answered)
+			ask("e2")
+		}()
+		r.until(func() bool { return r.reporter.Totals()[experience.StalledSeconds] > 0.5 })
+		ask("p2") // More picture doesn't end it.
+		r.until(func() bool { return r.reporter.Totals()[experience.StalledSeconds] > 2 })
+		release()
+		<-answered
+		r.locked(func() {
+			require.EqualValues(t, 1, r.reporter.Totals()[experience.Stalls])
+			require.Less(t, r.reporter.Totals()[experience.StalledSeconds], time.Since(asked).Seconds())
+		})
 	})
 }
 
 func TestAWaitForSoundAfterAPauseIsNoStall(t *testing.T) {
-	r, ask, release := withLateSound(t)
-	time.Sleep(time.Second)
-	time.AfterFunc(time.Second, release)
-	ask("e2")
-	r.locked(func() { require.Zero(t, r.reporter.Totals()[experience.Stalls]) })
+	inVirtualTime(t, func(t *testing.T) {
+		r, ask, release := withLateSound(t)
+		time.Sleep(time.Second)
+		time.AfterFunc(time.Second, release)
+		ask("e2")
+		r.locked(func() { require.Zero(t, r.reporter.Totals()[experience.Stalls]) })
+	})
 }

@@ -73,47 +73,53 @@ func (h *hourAhead) requireCount(least float64) {
 }
 
 func TestWhatFFmpegHasReadAheadCountsUntilItLeaves(t *testing.T) {
-	h := readAhead(newWorld(t), 60, asFFmpegItself, true)
-	h.requireCount(50)
-	h.letPass(100)
-	h.requireCount(210)
-	h.letPass(100)
-	h.player.CloseIdleConnections()
-	h.until(func() bool { return !h.meters.Viewing.PlaysOn(path.Base(h.view)) })
-	h.letPass(9000)
-	h.requireCount(410)
+	inVirtualTime(t, func(t *testing.T) {
+		h := readAhead(newWorld(t), 60, asFFmpegItself, true)
+		h.requireCount(50)
+		h.letPass(100)
+		h.requireCount(210)
+		h.letPass(100)
+		h.player.CloseIdleConnections()
+		h.until(func() bool { return !h.meters.Viewing.PlaysOn(path.Base(h.view)) })
+		h.letPass(9000)
+		h.requireCount(410)
 
-	h.halt()
-	next := h.w.rider(withSpool(h.cfg.Spool))
-	require.Zero(t, next.played())
+		h.halt()
+		next := h.w.rider(withSpool(h.cfg.Spool))
+		require.Zero(t, next.played())
+	})
 }
 
 func TestAFilmThatIsReadAtOnceAndThenPlayedCountsInFull(t *testing.T) {
 	for name, header := range map[string][]string{"a browser": asBrowser, "ffmpeg with a connection for each chunk": asFFmpegItself} {
 		t.Run(name, func(t *testing.T) {
-			h := readAhead(newWorld(t), 60, header, false)
-			h.requireCount(50)
-			h.letPass(900)
-			h.requireCount(1810)
-			for range seat.RememberedViews { // The view ends, and its player has no way to know.
-				h.beginFilm()
-			}
-			h.letPass(900)
-			h.halt()
-			next := h.w.rider(withSpool(h.cfg.Spool))
-			next.played()
-			next.halt()
-			require.InDelta(t, 3600, h.w.paidFor(h.cfg.Spool), 1e-3)
+			inVirtualTime(t, func(t *testing.T) {
+				h := readAhead(newWorld(t), 60, header, false)
+				h.requireCount(50)
+				h.letPass(900)
+				h.requireCount(1810)
+				for range seat.RememberedViews { // The view ends, and its player has no way to know.
+					h.beginFilm()
+				}
+				h.letPass(900)
+				h.halt()
+				next := h.w.rider(withSpool(h.cfg.Spool))
+				next.played()
+				next.halt()
+				require.InDelta(t, 3600, h.w.paidFor(h.cfg.Spool), 1e-3)
+			})
 		})
 	}
 }
 
 func TestInMidFilmOnlyAnotherRequestShowsThatAPlayerIsStillThere(t *testing.T) {
-	h := readAhead(newWorld(t), 30, asBrowser, true)
-	h.letPass(300)
-	h.requireCount(50)
-	h.read(30)
-	h.requireCount(610)
+	inVirtualTime(t, func(t *testing.T) {
+		h := readAhead(newWorld(t), 30, asBrowser, true)
+		h.letPass(300)
+		h.requireCount(50)
+		h.read(30)
+		h.requireCount(610)
+	})
 }
 
 // hangUp returns once the tablet has seen the player's connections end.
@@ -134,54 +140,64 @@ func (h *hourAhead) requirePlaysOn() {
 
 // mpv seeks to the last chunk when what it reads has met what it had.
 func TestFFmpegIsSeenToLeaveAfterASeekToTheLastChunk(t *testing.T) {
-	h := readAhead(newWorld(t), 30, asFFmpegItself, true)
-	h.hangUp()
-	h.read(59)
-	h.hangUp()
-	h.until(func() bool { return !h.meters.Viewing.PlaysOn(path.Base(h.view)) })
-	h.letPass(9000)
-	h.requireCount(50)
+	inVirtualTime(t, func(t *testing.T) {
+		h := readAhead(newWorld(t), 30, asFFmpegItself, true)
+		h.hangUp()
+		h.read(59)
+		h.hangUp()
+		h.until(func() bool { return !h.meters.Viewing.PlaysOn(path.Base(h.view)) })
+		h.letPass(9000)
+		h.requireCount(50)
+	})
 }
 
 func TestAFilmThatIsEncryptedAfterAClearLeadCountsInFull(t *testing.T) {
-	h := readAhead(newWorld(t), 3, asFFmpegItself, true)
-	lead := h.player // ffmpeg opens each connection before it closes the last.
-	h.player = &http.Transport{DialContext: h.w.dial, DisableKeepAlives: true}
-	for i := 3; i < 60; i++ {
-		h.read(i)
-	}
-	h.until(func() bool {
-		return h.meters.Viewing.Connections()[path.Base(h.view)] == 1
+	inVirtualTime(t, func(t *testing.T) {
+		h := readAhead(newWorld(t), 3, asFFmpegItself, true)
+		lead := h.player // ffmpeg opens each connection before it closes the last.
+		h.player = &http.Transport{DialContext: h.w.dial, DisableKeepAlives: true}
+		for i := 3; i < 60; i++ {
+			h.read(i)
+		}
+		h.until(func() bool {
+			return h.meters.Viewing.Connections()[path.Base(h.view)] == 1
+		})
+		h.player = lead
+		h.hangUp()
+		h.requirePlaysOn()
 	})
-	h.player = lead
-	h.hangUp()
-	h.requirePlaysOn()
 }
 
 func TestAProxyThatClosesItsIdleConnectionsEndsNoView(t *testing.T) {
-	h := readAhead(newWorld(t), 60, asFFmpeg, true)
-	h.hangUp()
-	h.requirePlaysOn()
+	inVirtualTime(t, func(t *testing.T) {
+		h := readAhead(newWorld(t), 60, asFFmpeg, true)
+		h.hangUp()
+		h.requirePlaysOn()
+	})
 }
 
 func TestARequestThatGetsNothingShowsThatAPlayerIsStillThere(t *testing.T) {
-	h := readAhead(newWorld(t), 10, asBrowser, true)
-	h.goTo(nil)
-	h.server.ChunkTimeout = 50 * time.Millisecond
-	h.letPass(600)
-	require.Equal(t, http.StatusServiceUnavailable, h.w.call(http.MethodGet, h.view+"2-59.ts", "", asBrowser...).StatusCode)
-	require.InDelta(t, 600, h.played(), 1e-6)
+	inVirtualTime(t, func(t *testing.T) {
+		h := readAhead(newWorld(t), 10, asBrowser, true)
+		h.goTo(nil)
+		h.server.ChunkTimeout = 50 * time.Millisecond
+		h.letPass(600)
+		require.Equal(t, http.StatusServiceUnavailable, h.w.call(http.MethodGet, h.view+"2-59.ts", "", asBrowser...).StatusCode)
+		require.InDelta(t, 600, h.played(), 1e-6)
+	})
 }
 
 func TestAReportBooksNoMoreThanItsViewsAgeAllows(t *testing.T) {
-	w, began := newWorld(t), time.Now()
-	r := w.holdingFilm(2)
-	view := path.Dir(w.call(http.MethodGet, r.address()+TitlePath("film")+"?reports=1", "").Request.URL.Path)
-	for _, id := range []string{view, "/views/AAAAAAAAAAAAAAAAAAAAAAAAAA"} {
-		before := r.played()
-		require.Equal(t, http.StatusOK, w.call(http.MethodPut, r.address()+id, `{"shown":36000,"title":"film"}`).StatusCode)
-		require.LessOrEqual(t, r.played()-before, 60+2*time.Since(began).Seconds())
-	}
+	inVirtualTime(t, func(t *testing.T) {
+		w, began := newWorld(t), time.Now()
+		r := w.holdingFilm(2)
+		view := path.Dir(w.call(http.MethodGet, r.address()+TitlePath("film")+"?reports=1", "").Request.URL.Path)
+		for _, id := range []string{view, "/views/AAAAAAAAAAAAAAAAAAAAAAAAAA"} {
+			before := r.played()
+			require.Equal(t, http.StatusOK, w.call(http.MethodPut, r.address()+id, `{"shown":36000,"title":"film"}`).StatusCode)
+			require.LessOrEqual(t, r.played()-before, 60+2*time.Since(began).Seconds())
+		}
+	})
 }
 
 func TestAViewThatNoMeterHasDatedIsAsOldAsItsFile(t *testing.T) {

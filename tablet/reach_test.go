@@ -16,25 +16,27 @@ import (
 )
 
 func TestATabletIsNotReadyWhileNoLookUpIsAnswered(t *testing.T) {
-	w := newWorld(t)
-	w.film(3, 4)
-	var answers atomic.Bool
-	r := w.rider().goTo(w.ap(&fakeAP{lookup: func(rw http.ResponseWriter, request *http.Request) {
-		if !answers.Load() {
-			rw.WriteHeader(http.StatusServiceUnavailable)
-			return
-		}
-		w.lookup(rw, request)
-	}}))
-	r.until(func() bool { return r.radio != nil })
-	briefly, cancel := context.WithTimeout(t.Context(), 100*time.Millisecond)
-	defer cancel()
-	_, err := r.open(briefly, "film", 0)
-	require.Error(t, err)
-	require.ErrorContains(t, r.ready(briefly), "can't ask the origin")
+	inVirtualTime(t, func(t *testing.T) {
+		w := newWorld(t)
+		w.film(3, 4)
+		var answers atomic.Bool
+		r := w.rider().goTo(w.ap(&fakeAP{lookup: func(rw http.ResponseWriter, request *http.Request) {
+			if !answers.Load() {
+				rw.WriteHeader(http.StatusServiceUnavailable)
+				return
+			}
+			w.lookup(rw, request)
+		}}))
+		r.until(func() bool { return r.radio != nil })
+		briefly, cancel := context.WithTimeout(t.Context(), 100*time.Millisecond)
+		defer cancel()
+		_, err := r.open(briefly, "film", 0)
+		require.Error(t, err)
+		require.ErrorContains(t, r.ready(briefly), "can't ask the origin")
 
-	answers.Store(true)
-	require.NoError(t, r.ready(t.Context()))
+		answers.Store(true)
+		require.NoError(t, r.ready(t.Context()))
+	})
 }
 
 func TestACentralCapKeepsNoTabletFromTheOriginsKeys(t *testing.T) {
@@ -50,15 +52,17 @@ func TestACentralCapKeepsNoTabletFromTheOriginsKeys(t *testing.T) {
 }
 
 func TestACheckInFollowsARotationThatItIsTheFirstToMeet(t *testing.T) {
-	keys := newRotation(t)
-	for range 3 {
-		_, err := keys.folder.Advance()
-		require.NoError(t, err)
-	}
-	origin := origintest.New(t, 1)
-	origin.Authority, origin.Configs[0].Authority = keys.folder.Authority, keys.folder.Authority
-	origin.StartAll()
-	r := keys.w.rider(func(c *Config) { c.Origins, c.Bundle = origin.Addresses, keys.w.authority.Bundle.Public() })
-	err := r.central.CheckInOverCellular(t.Context())
-	require.Equal(t, http.StatusNotFound, wire.Status(err), "an origin with no fleet has no such route, but did not answer: %v", err)
+	inVirtualTime(t, func(t *testing.T) {
+		keys := newRotation(t)
+		for range 3 {
+			_, err := keys.folder.Advance()
+			require.NoError(t, err)
+		}
+		origin := origintest.New(t, 1)
+		origin.Authority, origin.Configs[0].Authority = keys.folder.Authority, keys.folder.Authority
+		origin.StartAll()
+		r := keys.w.rider(func(c *Config) { c.Origins, c.Bundle = origin.Addresses, keys.w.authority.Bundle.Public() })
+		err := r.central.CheckInOverCellular(t.Context())
+		require.Equal(t, http.StatusNotFound, wire.Status(err), "an origin with no fleet has no such route, but did not answer: %v", err)
+	})
 }

@@ -23,31 +23,33 @@ import (
 )
 
 func TestAManifestGoesOnFromWhereItsLastCallerAndAccessPointLeftIt(t *testing.T) {
-	w := newWorld(t)
-	w.film(50, 4)
-	const first = 700
-	encoded, begun := w.bytesOf(w.current["film"].Manifest), make(chan struct{})
-	r := w.rider().goTo(w.ap(&fakeAP{blob: func(rw http.ResponseWriter, r *http.Request) {
-		rw.Header().Set("Content-Length", strconv.Itoa(len(encoded)))
-		_, _ = rw.Write(encoded[:first])
-		_ = http.NewResponseController(rw).Flush()
-		time.AfterFunc(time.Second/2, sync.OnceFunc(func() { close(begun) }))
-		<-r.Context().Done()
-	}}))
-	impatient, giveUp := context.WithCancel(t.Context())
-	go func() {
-		<-begun
-		giveUp()
-	}()
-	_, err := r.open(impatient, "film", 0)
-	require.Error(t, err)
+	inVirtualTime(t, func(t *testing.T) {
+		w := newWorld(t)
+		w.film(50, 4)
+		const first = 700
+		encoded, begun := w.bytesOf(w.current["film"].Manifest), make(chan struct{})
+		r := w.rider().goTo(w.ap(&fakeAP{blob: func(rw http.ResponseWriter, r *http.Request) {
+			rw.Header().Set("Content-Length", strconv.Itoa(len(encoded)))
+			_, _ = rw.Write(encoded[:first])
+			_ = http.NewResponseController(rw).Flush()
+			time.AfterFunc(time.Second/2, sync.OnceFunc(func() { close(begun) }))
+			<-r.Context().Done()
+		}}))
+		impatient, giveUp := context.WithCancel(t.Context())
+		go func() {
+			<-begun
+			giveUp()
+		}()
+		_, err := r.open(impatient, "film", 0)
+		require.Error(t, err)
 
-	var asked atomic.Value
-	r.goTo(w.ap(&fakeAP{index: 1, blob: func(rw http.ResponseWriter, r *http.Request) {
-		asked.Store(r.Header.Get("Range"))
-		w.blob(rw, r)
-	}})).watch(0)
-	require.Equal(t, "bytes=700-", asked.Load())
+		var asked atomic.Value
+		r.goTo(w.ap(&fakeAP{index: 1, blob: func(rw http.ResponseWriter, r *http.Request) {
+			asked.Store(r.Header.Get("Range"))
+			w.blob(rw, r)
+		}})).watch(0)
+		require.Equal(t, "bytes=700-", asked.Load())
+	})
 }
 
 func TestAnAtlasGoesOnFromWhereItWasCutOff(t *testing.T) {
@@ -72,57 +74,63 @@ func TestAnAtlasGoesOnFromWhereItWasCutOff(t *testing.T) {
 }
 
 func TestAListIsCurrentOnlyByALookUpOfItsOwn(t *testing.T) {
-	w := newWorld(t)
-	w.list("withdrawn")
-	var lookups atomic.Int32
-	r := w.rider().goTo(w.ap(&fakeAP{lookup: func(rw http.ResponseWriter, r *http.Request) {
-		if lookups.Add(1) != 2 {
-			w.lookup(rw, r)
-			return
-		}
-		<-r.Context().Done()
-	}}))
-	address := r.address() + "/titles"
-	require.Contains(t, w.call(http.MethodGet, address, "").body, "withdrawn")
-	require.Contains(t, w.call(http.MethodGet, address, "").body, `"current":false`)
-	w.list()
-	w.call(http.MethodGet, address, "")
-	require.Eventually(t, func() bool { return lookups.Load() == 3 }, link.OpenTimeout/2, time.Millisecond, "the one under way began before the change")
+	inVirtualTime(t, func(t *testing.T) {
+		w := newWorld(t)
+		w.list("withdrawn")
+		var lookups atomic.Int32
+		r := w.rider().goTo(w.ap(&fakeAP{lookup: func(rw http.ResponseWriter, r *http.Request) {
+			if lookups.Add(1) != 2 {
+				w.lookup(rw, r)
+				return
+			}
+			<-r.Context().Done()
+		}}))
+		address := r.address() + "/titles"
+		require.Contains(t, w.call(http.MethodGet, address, "").body, "withdrawn")
+		require.Contains(t, w.call(http.MethodGet, address, "").body, `"current":false`)
+		w.list()
+		w.call(http.MethodGet, address, "")
+		require.Eventually(t, func() bool { return lookups.Load() == 3 }, link.OpenTimeout/2, time.Millisecond, "the one under way began before the change")
+	})
 }
 
 func TestCellularConnectionsThatHaveDiedAreReplaced(t *testing.T) {
-	w := newWorld(t)
-	film := w.film(100, 4)
-	var dead atomic.Pointer[atomic.Bool]
-	dead.Store(new(atomic.Bool))
-	r := w.rider(withCellular(w), withRoom(3), func(c *Config) {
-		c.Cellular.Dial = func(ctx context.Context, network, address string) (net.Conn, error) {
-			conn, err := w.dial(ctx, network, address)
-			return freezableConn{conn, dead.Load()}, err
-		}
+	inVirtualTime(t, func(t *testing.T) {
+		w := newWorld(t)
+		film := w.film(100, 4)
+		var dead atomic.Pointer[atomic.Bool]
+		dead.Store(new(atomic.Bool))
+		r := w.rider(withCellular(w), withRoom(3), func(c *Config) {
+			c.Cellular.Dial = func(ctx context.Context, network, address string) (net.Conn, error) {
+				conn, err := w.dial(ctx, network, address)
+				return freezableConn{conn, dead.Load()}, err
+			}
+		})
+		v := r.watch(0)
+		r.play(v, film, 0, 1)
+		r.until(func() bool { return len(r.loaders[0].gets) == 0 })
+		dead.Swap(new(atomic.Bool)).Store(true)
+		soon, cancel := context.WithTimeout(t.Context(), 15*time.Second)
+		defer cancel()
+		_, err := v.Chunk(soon, 50)
+		require.NoError(t, err)
 	})
-	v := r.watch(0)
-	r.play(v, film, 0, 1)
-	r.until(func() bool { return len(r.loaders[0].gets) == 0 })
-	dead.Swap(new(atomic.Bool)).Store(true)
-	soon, cancel := context.WithTimeout(t.Context(), 15*time.Second)
-	defer cancel()
-	_, err := v.Chunk(soon, 50)
-	require.NoError(t, err)
 }
 
 func TestReadingAheadComesBackWhenTheDiskHasRoom(t *testing.T) {
-	w := newWorld(t)
-	film := w.film(12, 4)
-	r := w.rider().goTo(w.ap(&fakeAP{}))
-	disk := &smallShelf{Shelf: r.held.shelf}
-	r.locked(func() { r.held.shelf = disk })
-	v := r.watch(0)
-	_, err := v.Chunk(r.limit(), 0)
-	require.Error(t, err)
-	r.locked(func() { r.held.shelf = disk.Shelf })
-	r.play(v, film, 0, 1)
-	r.until(func() bool { return r.held.chunks[film.Manifest.Tracks[0].Chunks[11].Hash] != nil })
+	inVirtualTime(t, func(t *testing.T) {
+		w := newWorld(t)
+		film := w.film(12, 4)
+		r := w.rider().goTo(w.ap(&fakeAP{}))
+		disk := &smallShelf{Shelf: r.held.shelf}
+		r.locked(func() { r.held.shelf = disk })
+		v := r.watch(0)
+		_, err := v.Chunk(r.limit(), 0)
+		require.Error(t, err)
+		r.locked(func() { r.held.shelf = disk.Shelf })
+		r.play(v, film, 0, 1)
+		r.until(func() bool { return r.held.chunks[film.Manifest.Tracks[0].Chunks[11].Hash] != nil })
+	})
 }
 
 func TestViewsKeepTheSpoolWithinTheCapacity(t *testing.T) {

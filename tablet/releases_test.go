@@ -20,7 +20,6 @@ import (
 // Each folder in testdata has the spool of a release's own tablet, and its bundle. That tablet met an access point after
 // "stolen" was revoked, and played all of "film", 12 s, while its origin went away. It was then given a bookmark, and stopped.
 func TestTheSpoolOfEachReleaseOpensWhole(t *testing.T) {
-	t.Parallel()
 	for release, c := range map[string]struct {
 		view string
 		// hasPage is set for a release that kept viewing time, cellular, a list and bookmarks.
@@ -33,30 +32,32 @@ func TestTheSpoolOfEachReleaseOpensWhole(t *testing.T) {
 		"aa21c153": {"GQ3GBH2E6LB6M5E76XWX6WEMD6", true, 4672},
 	} {
 		t.Run(release, func(t *testing.T) {
-			w, spool := newWorld(t), t.TempDir()
-			require.NoError(t, os.CopyFS(spool, os.DirFS(filepath.Join("testdata", release, "spool"))))
-			bundle, err := LoadBundle(filepath.Join("testdata", release, "bundle.pem"))
-			require.NoError(t, err)
-			for range 2 { // The first start writes some of it anew.
-				r := w.rider(withSpool(spool), func(cfg *Config) { cfg.Bundle = bundle })
-				address := r.address()
-				get := func(path string) string { return w.call(http.MethodGet, address+path, "").body }
-				r.locked(func() { require.Positive(t, r.placement.number().Serial) })
-				require.True(t, r.withheld.List.Revokes(trust.Identity{Role: trust.RoleAP, Name: "stolen", Serial: "any"}))
-				require.Contains(t, get("/views/"+c.view+"/index.m3u8"), "2.bin")
-				if c.hasPage {
-					require.JSONEq(t, `[{"title":"film","place":{"seconds":9.5,"sound":"pt/Portugues","subtitles":"off"}}]`, get("/bookmarks"))
-					require.Contains(t, get("/titles"), `"name":"film","seconds":12`)
-					require.InDelta(t, 12, w.paidFor(r.copied()), 1e-6)
-					require.Equal(t, c.cellular, r.meters.Allowance.CountsByMonth().Total())
+			inVirtualTime(t, func(t *testing.T) {
+				w, spool := newWorld(t), t.TempDir()
+				require.NoError(t, os.CopyFS(spool, os.DirFS(filepath.Join("testdata", release, "spool"))))
+				bundle, err := LoadBundle(filepath.Join("testdata", release, "bundle.pem"))
+				require.NoError(t, err)
+				for range 2 { // The first start writes some of it anew.
+					r := w.rider(withSpool(spool), func(cfg *Config) { cfg.Bundle = bundle })
+					address := r.address()
+					get := func(path string) string { return w.call(http.MethodGet, address+path, "").body }
+					r.locked(func() { require.Positive(t, r.placement.number().Serial) })
+					require.True(t, r.withheld.List.Revokes(trust.Identity{Role: trust.RoleAP, Name: "stolen", Serial: "any"}))
+					require.Contains(t, get("/views/"+c.view+"/index.m3u8"), "2.bin")
+					if c.hasPage {
+						require.JSONEq(t, `[{"title":"film","place":{"seconds":9.5,"sound":"pt/Portugues","subtitles":"off"}}]`, get("/bookmarks"))
+						require.Contains(t, get("/titles"), `"name":"film","seconds":12`)
+						require.InDelta(t, 12, w.paidFor(r.copied()), 1e-6)
+						require.Equal(t, c.cellular, r.meters.Allowance.CountsByMonth().Total())
+					}
+					playing := w.rider(withSpool(r.copied()), func(cfg *Config) { cfg.Bundle = bundle }).address()
+					for i := range 3 {
+						got := w.call(http.MethodGet, fmt.Sprintf("%s/views/%s/%d.bin", playing, c.view, i), "")
+						require.Equal(t, strings.Repeat(fmt.Sprintf("chunk %d\n", i), 20), got.body)
+					}
+					r.halt()
 				}
-				playing := w.rider(withSpool(r.copied()), func(cfg *Config) { cfg.Bundle = bundle }).address()
-				for i := range 3 {
-					got := w.call(http.MethodGet, fmt.Sprintf("%s/views/%s/%d.bin", playing, c.view, i), "")
-					require.Equal(t, strings.Repeat(fmt.Sprintf("chunk %d\n", i), 20), got.body)
-				}
-				r.halt()
-			}
+			})
 		})
 	}
 }

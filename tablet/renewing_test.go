@@ -11,20 +11,22 @@ import (
 )
 
 func TestAFilmOutlastsThe401sOfARenewal(t *testing.T) {
-	w := newWorld(t)
-	w.film(1, 4)
-	var asked atomic.Int32
-	w.tamper = func(rw http.ResponseWriter, r *http.Request) bool {
-		isStranger := asked.Add(1) <= 2
-		if isStranger {
-			wire.WriteError(rw, r, wire.Errorf(http.StatusUnauthorized, "watching needs a tablet's credential"))
+	inVirtualTime(t, func(t *testing.T) {
+		w := newWorld(t)
+		w.film(1, 4)
+		var asked atomic.Int32
+		w.tamper = func(rw http.ResponseWriter, r *http.Request) bool {
+			isStranger := asked.Add(1) <= 2
+			if isStranger {
+				wire.WriteError(rw, r, wire.Errorf(http.StatusUnauthorized, "watching needs a tablet's credential"))
+			}
+			return isStranger
 		}
-		return isStranger
-	}
-	enrolled, err := w.authority.TabletBundle("bus")
-	require.NoError(t, err)
-	r := w.rider(withCellular(w), func(c *Config) { c.Bundle = enrolled })
-	_, err = r.watch(0).Chunk(r.limit(), 0)
-	require.NoError(t, err)
-	require.NoError(t, r.ready(t.Context()))
+		enrolled, err := w.authority.TabletBundle("bus")
+		require.NoError(t, err)
+		r := w.rider(withCellular(w), func(c *Config) { c.Bundle = enrolled })
+		_, err = r.watch(0).Chunk(r.limit(), 0)
+		require.NoError(t, err)
+		require.NoError(t, r.ready(t.Context()))
+	})
 }

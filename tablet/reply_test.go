@@ -41,18 +41,20 @@ func (r *rider) firstChunks() []string {
 }
 
 func TestEveryWaitEndsWithItsCause(t *testing.T) {
-	w := newWorld(t)
-	w.ladder(2, 4)
-	r := w.rider().goTo(w.ap(&fakeAP{}))
-	r.server.ChunkTimeout, r.server.FfmpegTimeout = 50*time.Millisecond, 200*time.Millisecond
-	urls := r.firstChunks()
-	r.goTo(nil)
-	for _, address := range urls {
-		got := w.call(http.MethodGet, address, "")
-		require.Equal(t, http.StatusServiceUnavailable, got.StatusCode, address)
-		require.Contains(t, got.body, "no access point is in range")
-		require.ErrorIs(t, w.call(http.MethodGet, address, "", asFFmpeg...).err, io.ErrUnexpectedEOF)
-	}
+	inVirtualTime(t, func(t *testing.T) {
+		w := newWorld(t)
+		w.ladder(2, 4)
+		r := w.rider().goTo(w.ap(&fakeAP{}))
+		r.server.ChunkTimeout, r.server.FfmpegTimeout = 50*time.Millisecond, 200*time.Millisecond
+		urls := r.firstChunks()
+		r.goTo(nil)
+		for _, address := range urls {
+			got := w.call(http.MethodGet, address, "")
+			require.Equal(t, http.StatusServiceUnavailable, got.StatusCode, address)
+			require.Contains(t, got.body, "no access point is in range")
+			require.ErrorIs(t, w.call(http.MethodGet, address, "", asFFmpeg...).err, io.ErrUnexpectedEOF)
+		}
+	})
 }
 
 func TestATabletThatTheOriginRefusesSaysSoAtOnce(t *testing.T) {
@@ -71,20 +73,22 @@ func TestATabletThatTheOriginRefusesSaysSoAtOnce(t *testing.T) {
 }
 
 func TestTheWaitForAChunkCountsTowardsItsTimeOnTheLink(t *testing.T) {
-	w := newWorld(t)
-	w.ladder(2, 4)
-	r := w.rider(withCellular(w))
-	view, err := r.open(r.limit(), "film", 0)
-	require.NoError(t, err)
-	f := view.lockedFeed(2)
-	for index := range int32(2) {
-		_, _, err = f.serve(r.limit(), index, true)
+	inVirtualTime(t, func(t *testing.T) {
+		w := newWorld(t)
+		w.ladder(2, 4)
+		r := w.rider(withCellular(w))
+		view, err := r.open(r.limit(), "film", 0)
 		require.NoError(t, err)
-	}
-	r.locked(func() { view.byteTime = 3.0 / chunkBytes })
-	asked := time.Now().Add(-time.Minute)
-	require.WithinDuration(t, asked.Add(3*time.Second), f.OverCellular(fetch.Part{}, asked, false), time.Millisecond)
-	require.WithinDuration(t, asked.Add(6*time.Second), f.OverCellular(fetch.Part{Index: 1}, asked, false), time.Millisecond, "two at once share the link")
+		f := view.lockedFeed(2)
+		for index := range int32(2) {
+			_, _, err = f.serve(r.limit(), index, true)
+			require.NoError(t, err)
+		}
+		r.locked(func() { view.byteTime = 3.0 / chunkBytes })
+		asked := time.Now().Add(-time.Minute)
+		require.WithinDuration(t, asked.Add(3*time.Second), f.OverCellular(fetch.Part{}, asked, false), time.Millisecond)
+		require.WithinDuration(t, asked.Add(6*time.Second), f.OverCellular(fetch.Part{Index: 1}, asked, false), time.Millisecond, "two at once share the link")
+	})
 }
 
 // With little room the tablet never has more than the next few chunks, as on a poor road.
@@ -94,55 +98,59 @@ func TestAPacedPlayerBringsNoDeadlineForward(t *testing.T) {
 		"a ladder":      func(w *world) { w.ladder(40, 4) },
 	} {
 		t.Run(name, func(t *testing.T) {
-			w := newWorld(t)
-			rungs(w)
-			r := w.rider(withRoom(6)).goTo(w.ap(&fakeAP{}))
-			view, err := r.open(r.limit(), "film", 0)
-			require.NoError(t, err)
-			f := view.lockedFeed(view.edition.MainLadder()...)
-			serve := func(ctx context.Context, index int32) error {
-				_, _, err := f.serve(ctx, index, false)
-				return err
-			}
-			require.NoError(t, serve(r.limit(), 0))
-			var start float64
-			r.locked(func() { start = f.loader.due - 4 })
-			require.NoError(t, serve(r.limit(), 1))
+			inVirtualTime(t, func(t *testing.T) {
+				w := newWorld(t)
+				rungs(w)
+				r := w.rider(withRoom(6)).goTo(w.ap(&fakeAP{}))
+				view, err := r.open(r.limit(), "film", 0)
+				require.NoError(t, err)
+				f := view.lockedFeed(view.edition.MainLadder()...)
+				serve := func(ctx context.Context, index int32) error {
+					_, _, err := f.serve(ctx, index, false)
+					return err
+				}
+				require.NoError(t, serve(r.limit(), 0))
+				var start float64
+				r.locked(func() { start = f.loader.due - 4 })
+				require.NoError(t, serve(r.limit(), 1))
 
-			// It asks for two at once, as Shaka and ffmpeg do, and gets neither yet.
-			soon, cancel := context.WithTimeout(t.Context(), 200*time.Millisecond)
-			defer cancel()
-			first := make(chan error)
-			go func() { first <- serve(soon, 2) }()
-			r.until(func() bool { return f.waiting[2] > 0 || soon.Err() != nil })
-			require.ErrorIs(t, serve(soon, 3), context.DeadlineExceeded)
-			require.ErrorIs(t, <-first, context.DeadlineExceeded)
+				// It asks for two at once, as Shaka and ffmpeg do, and gets neither yet.
+				soon, cancel := context.WithTimeout(t.Context(), 200*time.Millisecond)
+				defer cancel()
+				first := make(chan error)
+				go func() { first <- serve(soon, 2) }()
+				r.until(func() bool { return f.waiting[2] > 0 || soon.Err() != nil })
+				require.ErrorIs(t, serve(soon, 3), context.DeadlineExceeded)
+				require.ErrorIs(t, <-first, context.DeadlineExceeded)
 
-			r.locked(func() {
-				s, next := f.loader, &request{Pace: f.PaceFor(false), index: 2}
-				s.hurry(next)
-				require.InDelta(t, start+8, s.due, 0.001)
-				const exoPlayerWaits = 8
-				require.Less(t, s.due, s.moved+exoPlayerWaits)
-				require.Less(t, s.due+4, s.handAt(next)+exoPlayerWaits, "nor for the one after")
+				r.locked(func() {
+					s, next := f.loader, &request{Pace: f.PaceFor(false), index: 2}
+					s.hurry(next)
+					require.InDelta(t, start+8, s.due, 0.001)
+					const exoPlayerWaits = 8
+					require.Less(t, s.due, s.moved+exoPlayerWaits)
+					require.Less(t, s.due+4, s.handAt(next)+exoPlayerWaits, "nor for the one after")
+				})
 			})
 		})
 	}
 }
 
 func TestAChunkThatIsHeldBackGoesOutWhenTheTabletStops(t *testing.T) {
-	w := newWorld(t)
-	film := w.ladder(40, 4)
-	r := w.rider(withRoom(6), withSpool(t.TempDir())).goTo(w.ap(&fakeAP{}))
-	urls := r.chunkURLs()
-	w.call(http.MethodGet, urls[0], "")
-	w.call(http.MethodGet, urls[1], "")
-	answered := make(chan answer)
-	go func() { answered <- w.call(http.MethodGet, urls[2], "") }()
-	wanted := film.Manifest.Tracks[2].Chunks[2]
-	r.until(func() bool { return r.loaders[0].feed.waiting[2] > 0 && r.held.chunks[wanted.Hash] != nil })
-	r.halt()
-	require.NoError(t, wanted.Verify([]byte((<-answered).body)))
+	inVirtualTime(t, func(t *testing.T) {
+		w := newWorld(t)
+		film := w.ladder(40, 4)
+		r := w.rider(withRoom(6), withSpool(t.TempDir())).goTo(w.ap(&fakeAP{}))
+		urls := r.chunkURLs()
+		w.call(http.MethodGet, urls[0], "")
+		w.call(http.MethodGet, urls[1], "")
+		answered := make(chan answer)
+		go func() { answered <- w.call(http.MethodGet, urls[2], "") }()
+		wanted := film.Manifest.Tracks[2].Chunks[2]
+		r.until(func() bool { return r.loaders[0].feed.waiting[2] > 0 && r.held.chunks[wanted.Hash] != nil })
+		r.halt()
+		require.NoError(t, wanted.Verify([]byte((<-answered).body)))
+	})
 }
 
 func TestFillerChangesNoFrame(t *testing.T) {
@@ -182,57 +190,61 @@ func TestFillerChangesNoFrame(t *testing.T) {
 }
 
 func TestOnlyABrowsersLastTryIsKeptAliveWithFiller(t *testing.T) {
-	w := newWorld(t)
-	film := w.ladder(2, 4)
-	a := w.ap(&fakeAP{})
-	r := w.rider().goTo(a)
-	urls := []string{r.chunkURLs()[0], r.chunkURLs()[0]}
-	r.goTo(nil)
-	gone, hangUp := context.WithCancel(t.Context())
-	hangUp()
-	view := r.viewAt(strings.Split(urls[0], "/")[4])
-	f := view.lockedFeed(view.edition.MainLadder()...)
-	r.locked(func() { f.leave(gone, &request{Pace: f.PaceFor(false), asked: r.now() - 10}) })
-	r.locked(func() { clear(f.waiting) })
+	inVirtualTime(t, func(t *testing.T) {
+		w := newWorld(t)
+		film := w.ladder(2, 4)
+		a := w.ap(&fakeAP{})
+		r := w.rider().goTo(a)
+		urls := []string{r.chunkURLs()[0], r.chunkURLs()[0]}
+		r.goTo(nil)
+		gone, hangUp := context.WithCancel(t.Context())
+		hangUp()
+		view := r.viewAt(strings.Split(urls[0], "/")[4])
+		f := view.lockedFeed(view.edition.MainLadder()...)
+		r.locked(func() { f.leave(gone, &request{Pace: f.PaceFor(false), asked: r.now() - 10}) })
+		r.locked(func() { clear(f.waiting) })
 
-	bodies := make(chan string)
-	for _, address := range urls {
-		go func() { bodies <- w.call(http.MethodGet, address, "", asBrowser...).body }()
-	}
-	time.Sleep(server.FillAfter + time.Second)
-	r.goTo(a)
-	var before []int
-	for range urls {
-		body := <-bodies
-		for _, track := range film.Manifest.Tracks {
-			chunk := string(w.bytesOf(track.Chunks[0].Hash))
-			if strings.HasSuffix(body, chunk) {
-				before = append(before, len(body)-len(chunk))
+		bodies := make(chan string)
+		for _, address := range urls {
+			go func() { bodies <- w.call(http.MethodGet, address, "", asBrowser...).body }()
+		}
+		time.Sleep(server.FillAfter + time.Second)
+		r.goTo(a)
+		var before []int
+		for range urls {
+			body := <-bodies
+			for _, track := range film.Manifest.Tracks {
+				chunk := string(w.bytesOf(track.Chunks[0].Hash))
+				if strings.HasSuffix(body, chunk) {
+					before = append(before, len(body)-len(chunk))
+				}
 			}
 		}
-	}
-	slices.Sort(before)
-	require.Len(t, before, 2)
-	require.Zero(t, before[0])
-	require.Positive(t, before[1])
-	require.Zero(t, before[1]%server.FillerBytes)
+		slices.Sort(before)
+		require.Len(t, before, 2)
+		require.Zero(t, before[0])
+		require.Positive(t, before[1])
+		require.Zero(t, before[1]%server.FillerBytes)
+	})
 }
 
 func TestAPassengerWhoSeeksIsGivenRoomToSkip(t *testing.T) {
-	w := newWorld(t)
-	w.film(60, 4)
-	r := w.rider(withRoom(8)).goTo(w.ap(&fakeAP{}))
-	view, err := r.open(r.limit(), "film", 0)
-	require.NoError(t, err)
-	f := view.lockedFeed(0)
-	for _, index := range []int32{0, 1, 30, 31, 32, 33} {
-		_, _, err = f.serve(r.limit(), index, false)
+	inVirtualTime(t, func(t *testing.T) {
+		w := newWorld(t)
+		w.film(60, 4)
+		r := w.rider(withRoom(8)).goTo(w.ap(&fakeAP{}))
+		view, err := r.open(r.limit(), "film", 0)
 		require.NoError(t, err)
-	}
-	r.locked(func() {
-		const unskipped = 3*4 + 2 // from the middle of chunk 30 to chunk 34
-		require.Less(t, f.loader.due, r.now()+unskipped-6)
-		require.Less(t, f.skipRoom, usualSkip-6)
+		f := view.lockedFeed(0)
+		for _, index := range []int32{0, 1, 30, 31, 32, 33} {
+			_, _, err = f.serve(r.limit(), index, false)
+			require.NoError(t, err)
+		}
+		r.locked(func() {
+			const unskipped = 3*4 + 2 // from the middle of chunk 30 to chunk 34
+			require.Less(t, f.loader.due, r.now()+unskipped-6)
+			require.Less(t, f.skipRoom, usualSkip-6)
+		})
 	})
 }
 

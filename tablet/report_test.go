@@ -22,36 +22,38 @@ func (r *rider) reported() (report *experience.Report) {
 }
 
 func TestAStallIsReportedWhileItLastsAndAPauseIsNone(t *testing.T) {
-	w := newWorld(t)
-	film, release := w.film(4, 0.1), make(chan struct{})
-	slow := w.ap(&fakeAP{send: func(rw http.ResponseWriter, r *http.Request, ask apapi.Ask, rest []byte) {
-		if ask.Request.Chunk.Index == 3 {
-			select {
-			case <-release:
-			case <-r.Context().Done():
+	inVirtualTime(t, func(t *testing.T) {
+		w := newWorld(t)
+		film, release := w.film(4, 0.1), make(chan struct{})
+		slow := w.ap(&fakeAP{send: func(rw http.ResponseWriter, r *http.Request, ask apapi.Ask, rest []byte) {
+			if ask.Request.Chunk.Index == 3 {
+				select {
+				case <-release:
+				case <-r.Context().Done():
+				}
 			}
-		}
-		_, _ = rw.Write(rest)
-	}})
-	r := w.rider(func(c *Config) { c.Vehicle, c.Physics.StartupS = "bus 12", 0.5 }).goTo(slow)
-	v := r.watch(0)
-	r.play(v, film, 0, 2)
-	time.Sleep(1500 * time.Millisecond)
-	r.play(v, film, 2, 3)
-	report := r.reported()
-	require.Equal(t, "bus 12", report.Vehicle)
-	require.Zero(t, report.Figures[experience.Stalls])
-	require.EqualValues(t, 1, report.Figures[experience.Starts])
-	require.InDelta(t, 0.3, report.Figures[experience.InRung(0)], 1e-3)
+			_, _ = rw.Write(rest)
+		}})
+		r := w.rider(func(c *Config) { c.Vehicle, c.Physics.StartupS = "bus 12", 0.5 }).goTo(slow)
+		v := r.watch(0)
+		r.play(v, film, 0, 2)
+		time.Sleep(1500 * time.Millisecond)
+		r.play(v, film, 2, 3)
+		report := r.reported()
+		require.Equal(t, "bus 12", report.Vehicle)
+		require.Zero(t, report.Figures[experience.Stalls])
+		require.EqualValues(t, 1, report.Figures[experience.Starts])
+		require.InDelta(t, 0.3, report.Figures[experience.InRung(0)], 1e-3)
 
-	go func() {
-		defer close(release)
-		r.until(func() bool { return r.reporter.UnsentNow()[experience.StalledSeconds] > 1 })
-	}()
-	r.play(v, film, 3, 4)
-	require.EqualValues(t, 1, r.reported().Figures[experience.Stalls])
-	r.play(v, film, 3, 4) // A second read is no more viewing.
-	r.locked(func() { require.InDelta(t, 0.4, r.meters.Viewing.Current().Open[0].Seconds, 1e-3) })
+		go func() {
+			defer close(release)
+			r.until(func() bool { return r.reporter.UnsentNow()[experience.StalledSeconds] > 1 })
+		}()
+		r.play(v, film, 3, 4)
+		require.EqualValues(t, 1, r.reported().Figures[experience.Stalls])
+		r.play(v, film, 3, 4) // A second read is no more viewing.
+		r.locked(func() { require.InDelta(t, 0.4, r.meters.Viewing.Current().Open[0].Seconds, 1e-3) })
+	})
 }
 
 func TestAccessPointsOfTheRouteThatAreNotJoinedAreReported(t *testing.T) {
@@ -81,34 +83,36 @@ func TestViewingTimeOutlastsARestart(t *testing.T) {
 }
 
 func TestTheCellularCapHoldsAcrossRestartsAndSaysSo(t *testing.T) {
-	const limit = 5 * chunkBytes
-	w := newWorld(t)
-	film, spool := w.film(20, 0.1), t.TempDir()
-	options := []func(*Config){withSpool(spool), withCellular(w), func(c *Config) { c.CellularCap = limit }}
-	r := w.rider(options...)
-	v := r.watch(0)
-	var err error
-	for i := int32(0); err == nil; i++ {
-		_, err = v.Chunk(r.limit(), i)
-	}
-	require.ErrorIs(t, err, ErrCellularCap)
-	spent, _ := r.meters.Allowance.Read()
-	require.InDelta(t, limit+chunkBytes, spent, chunkBytes, "the read that crosses the cap is the last")
+	inVirtualTime(t, func(t *testing.T) {
+		const limit = 5 * chunkBytes
+		w := newWorld(t)
+		film, spool := w.film(20, 0.1), t.TempDir()
+		options := []func(*Config){withSpool(spool), withCellular(w), func(c *Config) { c.CellularCap = limit }}
+		r := w.rider(options...)
+		v := r.watch(0)
+		var err error
+		for i := int32(0); err == nil; i++ {
+			_, err = v.Chunk(r.limit(), i)
+		}
+		require.ErrorIs(t, err, ErrCellularCap)
+		spent, _ := r.meters.Allowance.Read()
+		require.InDelta(t, limit+chunkBytes, spent, chunkBytes, "the read that crosses the cap is the last")
 
-	r = w.rider(options...) // The first is not stopped, as in a crash.
-	address := r.address()
-	refused := w.call(http.MethodGet, address+TitlePath("film"), "")
-	require.Equal(t, http.StatusServiceUnavailable, refused.StatusCode)
-	require.Equal(t, server.CauseCap, refused.Header.Get(server.CauseHeader))
-	require.Contains(t, refused.body, "monthly cap on cellular data (100 kB in ")
-	require.Contains(t, w.call(http.MethodGet, address+"/readyz", "").body, "monthly cap")
-	require.Equal(t, http.StatusOK, w.call(http.MethodGet, address+"/healthz", "").StatusCode)
-	metrics := w.call(http.MethodGet, address+"/metrics", "").body
-	require.Contains(t, metrics, "roadside_tablet_cellular_bytes_total 0\n")
-	require.Contains(t, metrics, "roadside_tablet_player_failures_total 1\n")
+		r = w.rider(options...) // The first is not stopped, as in a crash.
+		address := r.address()
+		refused := w.call(http.MethodGet, address+TitlePath("film"), "")
+		require.Equal(t, http.StatusServiceUnavailable, refused.StatusCode)
+		require.Equal(t, server.CauseCap, refused.Header.Get(server.CauseHeader))
+		require.Contains(t, refused.body, "monthly cap on cellular data (100 kB in ")
+		require.Contains(t, w.call(http.MethodGet, address+"/readyz", "").body, "monthly cap")
+		require.Equal(t, http.StatusOK, w.call(http.MethodGet, address+"/healthz", "").StatusCode)
+		metrics := w.call(http.MethodGet, address+"/metrics", "").body
+		require.Contains(t, metrics, "roadside_tablet_cellular_bytes_total 0\n")
+		require.Contains(t, metrics, "roadside_tablet_player_failures_total 1\n")
 
-	r.goTo(w.ap(&fakeAP{}))
-	r.play(r.watch(0), film, 0, 20)
+		r.goTo(w.ap(&fakeAP{}))
+		r.play(r.watch(0), film, 0, 20)
+	})
 }
 
 func TestOnlyThisMonthsCellularCountsAndADamagedCountIsSpent(t *testing.T) {

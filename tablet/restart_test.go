@@ -43,18 +43,20 @@ func TestViewGoesOnAfterARestart(t *testing.T) {
 }
 
 func TestPlacementNumberOutlastsARestart(t *testing.T) {
-	w := newWorld(t)
-	film, spool := w.film(2, 0.2), t.TempDir()
-	r := w.rider(withSpool(spool)).goTo(w.ap(&fakeAP{record: w.record(2)}))
-	r.until(func() bool { return r.placement.number().Serial == 2 })
+	inVirtualTime(t, func(t *testing.T) {
+		w := newWorld(t)
+		film, spool := w.film(2, 0.2), t.TempDir()
+		r := w.rider(withSpool(spool)).goTo(w.ap(&fakeAP{record: w.record(2)}))
+		r.until(func() bool { return r.placement.number().Serial == 2 })
 
-	// The first is not stopped, as in a crash.
-	behind := w.ap(&fakeAP{index: 1, record: w.record(1)})
-	r = w.rider(withSpool(spool), withCellular(w)).goTo(behind)
-	r.play(r.watch(0), film, 0, 2)
-	bySource, _ := r.brought()
-	require.Zero(t, bySource[Placed])
-	require.Equal(t, w.record(2), behind.carried.Load())
+		// The first is not stopped, as in a crash.
+		behind := w.ap(&fakeAP{index: 1, record: w.record(1)})
+		r = w.rider(withSpool(spool), withCellular(w)).goTo(behind)
+		r.play(r.watch(0), film, 0, 2)
+		bySource, _ := r.brought()
+		require.Zero(t, bySource[Placed])
+		require.Equal(t, w.record(2), behind.carried.Load())
+	})
 }
 
 // damages gives what a power cut or a bad disk may make of a file.

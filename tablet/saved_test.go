@@ -60,29 +60,31 @@ func TestChunksMakeWayForAViewAndAPlacementNumber(t *testing.T) {
 }
 
 func TestWhatCannotBeSavedIsNotUsed(t *testing.T) {
-	w := newWorld(t)
-	film := w.film(2, 0.2)
-	r := w.rider(withSpool(t.TempDir()), withCellular(w))
-	var mended atomic.Bool
-	r.locked(func() {
-		r.replaceWrite(func(path string, b []byte, mode fs.FileMode) error {
-			if !mended.Load() && !strings.Contains(path, meter.ViewingSuffix) { // Without its meter, a tablet plays nothing.
-				return syscall.EIO
-			}
-			return durable.WriteFile(path, b, mode)
+	inVirtualTime(t, func(t *testing.T) {
+		w := newWorld(t)
+		film := w.film(2, 0.2)
+		r := w.rider(withSpool(t.TempDir()), withCellular(w))
+		var mended atomic.Bool
+		r.locked(func() {
+			r.replaceWrite(func(path string, b []byte, mode fs.FileMode) error {
+				if !mended.Load() && !strings.Contains(path, meter.ViewingSuffix) { // Without its meter, a tablet plays nothing.
+					return syscall.EIO
+				}
+				return durable.WriteFile(path, b, mode)
+			})
 		})
-	})
-	a := w.ap(&fakeAP{})
-	r.goTo(a).play(r.watch(0), film, 0, 2)
-	bySource, _ := r.brought()
-	require.Zero(t, bySource[Placed])
-	r.locked(func() { require.Zero(t, r.noted(history.Offered)) })
-	refused := w.call(http.MethodGet, r.address()+TitlePath("film"), "")
-	require.Equal(t, http.StatusServiceUnavailable, refused.StatusCode)
-	require.Contains(t, refused.body, syscall.EIO.Error())
+		a := w.ap(&fakeAP{})
+		r.goTo(a).play(r.watch(0), film, 0, 2)
+		bySource, _ := r.brought()
+		require.Zero(t, bySource[Placed])
+		r.locked(func() { require.Zero(t, r.noted(history.Offered)) })
+		refused := w.call(http.MethodGet, r.address()+TitlePath("film"), "")
+		require.Equal(t, http.StatusServiceUnavailable, refused.StatusCode)
+		require.Contains(t, refused.body, syscall.EIO.Error())
 
-	mended.Store(true)
-	r.goTo(nil).goTo(a).until(func() bool { return r.placement.number().Serial == 1 })
+		mended.Store(true)
+		r.goTo(nil).goTo(a).until(func() bool { return r.placement.number().Serial == 1 })
+	})
 }
 
 func TestChunksMakeWayForNewKeys(t *testing.T) {

@@ -58,33 +58,35 @@ func TestARestartGivesNoTurnsToSeatsThatHadNotPlayed(t *testing.T) {
 }
 
 func TestSeatsThatDoNotPlayKeepFewViewsInMemory(t *testing.T) {
-	w := newWorld(t)
-	w.film(4, 4)
-	b := w.box()
-	b.replaceWrite(os.WriteFile)
-	views := map[*phone]string{}
-	for range seat.MostPlaying {
-		p := b.phone("10.0.0.2")
-		views[p] = p.begin("film", "?reports=1")
-	}
-	areFew := func() bool {
-		inMemory := 0
-		for p := range views {
-			if b.seats.Find(p.cookie.Value, netip.MustParseAddr(p.address)).Views.Describe()[0].InMemory {
-				inMemory++
-			}
+	inVirtualTime(t, func(t *testing.T) {
+		w := newWorld(t)
+		w.film(4, 4)
+		b := w.box()
+		b.replaceWrite(os.WriteFile)
+		views := map[*phone]string{}
+		for range seat.MostPlaying {
+			p := b.phone("10.0.0.2")
+			views[p] = p.begin("film", "?reports=1")
 		}
-		return inMemory <= seat.MostIdle
-	}
-	const beforeAnyRests = 50 * time.Second
-	require.Eventually(t, areFew, beforeAnyRests, time.Millisecond)
-	for p, view := range views {
-		p.must(http.MethodPut, path.Dir(view), `{"shown": 0}`)
-	}
-	require.Eventually(t, areFew, beforeAnyRests, time.Millisecond)
-	for p, view := range views {
-		require.Equal(t, http.StatusPartialContent, p.takeChunk(view, 0))
-	}
+		areFew := func() bool {
+			inMemory := 0
+			for p := range views {
+				if b.seats.Find(p.cookie.Value, netip.MustParseAddr(p.address)).Views.Describe()[0].InMemory {
+					inMemory++
+				}
+			}
+			return inMemory <= seat.MostIdle
+		}
+		const beforeAnyRests = 50 * time.Second
+		require.Eventually(t, areFew, beforeAnyRests, time.Millisecond)
+		for p, view := range views {
+			p.must(http.MethodPut, path.Dir(view), `{"shown": 0}`)
+		}
+		require.Eventually(t, areFew, beforeAnyRests, time.Millisecond)
+		for p, view := range views {
+			require.Equal(t, http.StatusPartialContent, p.takeChunk(view, 0))
+		}
+	})
 }
 
 func TestARestartGivesASeatNoNewCredit(t *testing.T) {

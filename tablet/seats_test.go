@@ -307,19 +307,21 @@ func TestAFloodOfSeatsTakesNothingFromPassengers(t *testing.T) {
 }
 
 func TestOneSeatCountsNoMoreThanOnePassengerCouldWatch(t *testing.T) {
-	w := newWorld(t)
-	w.film(4, 4)
-	b := w.box()
-	greedy, honest := b.phone("10.0.0.2"), b.phone("10.0.0.2")
-	began := b.tasks.Now()
-	for range 30 {
-		greedy.must(http.MethodPut, path.Dir(greedy.begin("film", "?reports=1")), `{"shown": 3000}`)
-		require.Equal(t, http.StatusGone, greedy.ask(http.MethodPut, "/views/"+rand.Text(), `{"shown": 3000, "title": "film"}`).Code)
-	}
-	made := b.played()
-	require.LessOrEqual(t, made, 120+2*(b.tasks.Now()-began))
-	honest.must(http.MethodPut, path.Dir(honest.begin("film", "?reports=1")), `{"shown": 7}`)
-	require.InDelta(t, made+7, b.played(), 1e-6)
+	inVirtualTime(t, func(t *testing.T) {
+		w := newWorld(t)
+		w.film(4, 4)
+		b := w.box()
+		greedy, honest := b.phone("10.0.0.2"), b.phone("10.0.0.2")
+		began := b.tasks.Now()
+		for range 30 {
+			greedy.must(http.MethodPut, path.Dir(greedy.begin("film", "?reports=1")), `{"shown": 3000}`)
+			require.Equal(t, http.StatusGone, greedy.ask(http.MethodPut, "/views/"+rand.Text(), `{"shown": 3000, "title": "film"}`).Code)
+		}
+		made := b.played()
+		require.LessOrEqual(t, made, 120+2*(b.tasks.Now()-began))
+		honest.must(http.MethodPut, path.Dir(honest.begin("film", "?reports=1")), `{"shown": 7}`)
+		require.InDelta(t, made+7, b.played(), 1e-6)
+	})
 }
 
 func TestABusloadIsCountedInFullByFewSaves(t *testing.T) {

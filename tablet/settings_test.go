@@ -59,19 +59,23 @@ func TestANewTabletIsUnderTheAgeLimitFromItsFirstLookup(t *testing.T) {
 }
 
 func TestSettingsThatTheDiskRefusedAreSavedLater(t *testing.T) {
-	w := newWorld(t)
-	w.requireOnlyTheChildrensFilm(w.rider(withSpool(w.limitedSpool(1))))
+	inVirtualTime(t, func(t *testing.T) {
+		w := newWorld(t)
+		w.requireOnlyTheChildrensFilm(w.rider(withSpool(w.limitedSpool(1))))
+	})
 }
 
 func TestOneLostFileLiftsNoAgeLimit(t *testing.T) {
-	w := newWorld(t)
-	spool := w.limitedSpool(0)
-	for _, name := range []string{"settings", "settings.twin"} {
-		require.NoError(t, os.Remove(filepath.Join(spool, name)))
-		r := w.rider(withSpool(spool))
-		w.requireOnlyTheChildrensFilm(r)
-		r.halt()
-	}
+	inVirtualTime(t, func(t *testing.T) {
+		w := newWorld(t)
+		spool := w.limitedSpool(0)
+		for _, name := range []string{"settings", "settings.twin"} {
+			require.NoError(t, os.Remove(filepath.Join(spool, name)))
+			r := w.rider(withSpool(spool))
+			w.requireOnlyTheChildrensFilm(r)
+			r.halt()
+		}
+	})
 }
 
 func TestATabletWithDamagedSettingsListsNothingUntilItHasThemAgain(t *testing.T) {

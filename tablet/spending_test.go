@@ -118,24 +118,28 @@ func TestAClockIsDoubtedOnlyOnASignThatItIsWrong(t *testing.T) {
 }
 
 func TestAnyAnswerOverCellularTellsTheOriginsClock(t *testing.T) {
-	w := newWorld(t)
-	r := w.rider(withCellular(w))
-	newRationer(r.engine).ask()
-	require.WithinDuration(t, time.Now(), r.meters.OriginsTime(), time.Minute)
+	inVirtualTime(t, func(t *testing.T) {
+		w := newWorld(t)
+		r := w.rider(withCellular(w))
+		newRationer(r.engine).ask()
+		require.WithinDuration(t, time.Now(), r.meters.OriginsTime(), time.Minute)
+	})
 }
 
 func TestARunningTabletSavesAndClaimsItsCellularUnasked(t *testing.T) {
-	w := newWorld(t)
-	origin, ap := w.teller()
-	r := w.rider(withSpool(t.TempDir())).goTo(ap)
-	r.meters.Allowance.Spend(1000)
-	r.until(func() bool {
-		origin.mu.Lock()
-		defer origin.mu.Unlock()
-		_, unsaved := r.meters.Spending.State()
-		return origin.bytes.Total() == 1000 && unsaved == 0
+	inVirtualTime(t, func(t *testing.T) {
+		w := newWorld(t)
+		origin, ap := w.teller()
+		r := w.rider(withSpool(t.TempDir())).goTo(ap)
+		r.meters.Allowance.Spend(1000)
+		r.until(func() bool {
+			origin.mu.Lock()
+			defer origin.mu.Unlock()
+			_, unsaved := r.meters.Spending.State()
+			return origin.bytes.Total() == 1000 && unsaved == 0
+		})
+		require.Len(t, r.spool.ListTwins(meter.SpentSuffix), 1)
 	})
-	require.Len(t, r.spool.ListTwins(meter.SpentSuffix), 1)
 }
 
 // failWrites has the spool refuse the files whose names hold a word.

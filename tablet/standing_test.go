@@ -26,34 +26,40 @@ func TestARevokedTabletRefusesANewViewWithoutTimingOut(t *testing.T) {
 		"over Wi-Fi": func(w *world) *rider { return w.rider().goTo(w.ap(&fakeAP{lookup: refuse})) },
 	} {
 		t.Run(name, func(t *testing.T) {
-			w := newWorld(t)
-			got := w.call(http.MethodGet, start(w).address()+TitlePath("film"), "")
-			require.Equal(t, server.CauseTablet, got.Header.Get(server.CauseHeader))
-			require.Contains(t, got.body, "it was revoked")
-			require.NotContains(t, got.body, "context")
+			inVirtualTime(t, func(t *testing.T) {
+				w := newWorld(t)
+				got := w.call(http.MethodGet, start(w).address()+TitlePath("film"), "")
+				require.Equal(t, server.CauseTablet, got.Header.Get(server.CauseHeader))
+				require.Contains(t, got.body, "it was revoked")
+				require.NotContains(t, got.body, "context")
+			})
 		})
 	}
 }
 
 func TestATabletWithSlowLookUpsBecomesReadyAgain(t *testing.T) {
-	w := newWorld(t)
-	w.film(1, 4)
-	r := w.rider()
-	brief, cancel := context.WithTimeout(t.Context(), time.Millisecond)
-	defer cancel()
-	_, err := r.Open(brief, Start{Title: "film"})
-	require.Error(t, err)
-	r.goTo(w.ap(&fakeAP{lookup: func(rw http.ResponseWriter, r *http.Request) {
-		if pause.For(r.Context(), 2500*time.Millisecond) {
-			w.lookup(rw, r)
-		}
-	}}))
-	require.Eventually(t, func() bool { return r.ready(t.Context()) == nil }, longEnough/2, 10*time.Millisecond)
+	inVirtualTime(t, func(t *testing.T) {
+		w := newWorld(t)
+		w.film(1, 4)
+		r := w.rider()
+		brief, cancel := context.WithTimeout(t.Context(), time.Millisecond)
+		defer cancel()
+		_, err := r.Open(brief, Start{Title: "film"})
+		require.Error(t, err)
+		r.goTo(w.ap(&fakeAP{lookup: func(rw http.ResponseWriter, r *http.Request) {
+			if pause.For(r.Context(), 2500*time.Millisecond) {
+				w.lookup(rw, r)
+			}
+		}}))
+		require.Eventually(t, func() bool { return r.ready(t.Context()) == nil }, longEnough/2, 10*time.Millisecond)
+	})
 }
 
 func TestATabletThatCantLookUpTheListIsNotReady(t *testing.T) {
-	w := newWorld(t)
-	r := w.rider().goTo(w.ap(&fakeAP{lookup: func(rw http.ResponseWriter, r *http.Request) { wire.WriteError(rw, r, wire.ErrOverloaded) }}))
-	require.Error(t, r.catalog.RefreshTitles())
-	require.ErrorContains(t, r.ready(t.Context()), "can't ask the origin")
+	inVirtualTime(t, func(t *testing.T) {
+		w := newWorld(t)
+		r := w.rider().goTo(w.ap(&fakeAP{lookup: func(rw http.ResponseWriter, r *http.Request) { wire.WriteError(rw, r, wire.ErrOverloaded) }}))
+		require.Error(t, r.catalog.RefreshTitles())
+		require.ErrorContains(t, r.ready(t.Context()), "can't ask the origin")
+	})
 }

@@ -63,33 +63,35 @@ func (w *world) stockFiles(spool string) []string {
 }
 
 func TestAStockOutlastsARestartAndIsPlayedOnlyAfterALookUp(t *testing.T) {
-	w := newWorld(t)
-	film := w.film(20, 4)
-	var pressing atomic.Bool
-	spool := w.stockedSpool(film, &fakeAP{send: func(rw http.ResponseWriter, _ *http.Request, ask apapi.Ask, rest []byte) {
-		pressing.CompareAndSwap(false, !ask.Request.Idle)
-		_, _ = rw.Write(rest)
-	}})
-	require.False(t, pressing.Load())
-	require.NoError(t, os.WriteFile(w.stockFiles(spool)[0]+".new", []byte("cut off"), 0o600))
+	inVirtualTime(t, func(t *testing.T) {
+		w := newWorld(t)
+		film := w.film(20, 4)
+		var pressing atomic.Bool
+		spool := w.stockedSpool(film, &fakeAP{send: func(rw http.ResponseWriter, _ *http.Request, ask apapi.Ask, rest []byte) {
+			pressing.CompareAndSwap(false, !ask.Request.Idle)
+			_, _ = rw.Write(rest)
+		}})
+		require.False(t, pressing.Load())
+		require.NoError(t, os.WriteFile(w.stockFiles(spool)[0]+".new", []byte("cut off"), 0o600))
 
-	r := w.rider(withStock(spool))
-	require.Len(t, w.stockFiles(spool), stockedChunks)
-	briefly, cancel := context.WithTimeout(t.Context(), 100*time.Millisecond)
-	defer cancel()
-	_, err := r.Open(briefly, Start{Title: "film"})
-	require.ErrorIs(t, err, context.DeadlineExceeded)
+		r := w.rider(withStock(spool))
+		require.Len(t, w.stockFiles(spool), stockedChunks)
+		briefly, cancel := context.WithTimeout(t.Context(), 100*time.Millisecond)
+		defer cancel()
+		_, err := r.Open(briefly, Start{Title: "film"})
+		require.ErrorIs(t, err, context.DeadlineExceeded)
 
-	givesNoChunk := new(atomic.Bool)
-	givesNoChunk.Store(true)
-	r.goTo(w.ap(&fakeAP{unasked: givesNoChunk}))
-	view := r.watch(0)
-	r.play(view, film, 0, stockedChunks)
-	bySource, _ := r.brought()
-	require.Equal(t, map[Source]int64{Kept: stockedChunks * chunkBytes}, bySource)
-	r.goTo(nil)
-	view.Close()
-	r.locked(func() { require.GreaterOrEqual(t, r.visitor.watched[0].Stock, int64(stockedChunks*chunkBytes)) })
+		givesNoChunk := new(atomic.Bool)
+		givesNoChunk.Store(true)
+		r.goTo(w.ap(&fakeAP{unasked: givesNoChunk}))
+		view := r.watch(0)
+		r.play(view, film, 0, stockedChunks)
+		bySource, _ := r.brought()
+		require.Equal(t, map[Source]int64{Kept: stockedChunks * chunkBytes}, bySource)
+		r.goTo(nil)
+		view.Close()
+		r.locked(func() { require.GreaterOrEqual(t, r.visitor.watched[0].Stock, int64(stockedChunks*chunkBytes)) })
+	})
 }
 
 func TestWrongBytesInAStockAreNeverPlayed(t *testing.T) {
@@ -140,31 +142,35 @@ func TestAStockMakesWayOnAFullDiskAndInLessRoom(t *testing.T) {
 }
 
 func TestAStocksListIsSavedOnceTheDiskTakesIt(t *testing.T) {
-	w := newWorld(t)
-	w.listForStock(w.film(20, 4))
-	r := w.rider(withStock(t.TempDir()))
-	list := filepath.Join(r.stock.path, "stock-list")
-	require.NoError(t, os.MkdirAll(filepath.Join(list, "in the way"), 0o700))
-	r.goTo(w.ap(&fakeAP{}))
-	r.until(func() bool { return r.stock.bytes() > 0 })
-	require.NoError(t, os.RemoveAll(list))
-	r.until(func() bool {
-		_, err := os.Stat(list)
-		return err == nil
+	inVirtualTime(t, func(t *testing.T) {
+		w := newWorld(t)
+		w.listForStock(w.film(20, 4))
+		r := w.rider(withStock(t.TempDir()))
+		list := filepath.Join(r.stock.path, "stock-list")
+		require.NoError(t, os.MkdirAll(filepath.Join(list, "in the way"), 0o700))
+		r.goTo(w.ap(&fakeAP{}))
+		r.until(func() bool { return r.stock.bytes() > 0 })
+		require.NoError(t, os.RemoveAll(list))
+		r.until(func() bool {
+			_, err := os.Stat(list)
+			return err == nil
+		})
 	})
 }
 
 func TestAStockAsksAheadOfSlowVerdicts(t *testing.T) {
-	w := newWorld(t)
-	var open atomic.Int32
-	var askedAhead atomic.Bool
-	w.stockedSpool(w.film(20, 4), &fakeAP{send: func(rw http.ResponseWriter, _ *http.Request, _ apapi.Ask, rest []byte) {
-		askedAhead.CompareAndSwap(false, open.Add(1) > stock.AtOnce)
-		time.Sleep(time.Second) // The verdict leaves with the first byte.
-		open.Add(-1)
-		_, _ = rw.Write(rest)
-	}})
-	require.True(t, askedAhead.Load())
+	inVirtualTime(t, func(t *testing.T) {
+		w := newWorld(t)
+		var open atomic.Int32
+		var askedAhead atomic.Bool
+		w.stockedSpool(w.film(20, 4), &fakeAP{send: func(rw http.ResponseWriter, _ *http.Request, _ apapi.Ask, rest []byte) {
+			askedAhead.CompareAndSwap(false, open.Add(1) > stock.AtOnce)
+			time.Sleep(time.Second) // The verdict leaves with the first byte.
+			open.Add(-1)
+			_, _ = rw.Write(rest)
+		}})
+		require.True(t, askedAhead.Load())
+	})
 }
 
 func TestAPurgeEmptiesAStockOfItsFilmWithoutANewList(t *testing.T) {
@@ -177,25 +183,27 @@ func TestAPurgeEmptiesAStockOfItsFilmWithoutANewList(t *testing.T) {
 }
 
 func TestAStockLooksItsListUpAtEachSiteThatServesIt(t *testing.T) {
-	w := newWorld(t)
-	w.listForStock(w.film(20, 4))
-	var lookUps atomic.Int32
-	lookUp := func(rw http.ResponseWriter, r *http.Request) {
-		if r.FormValue("name") == originapi.StockName {
-			lookUps.Add(1)
+	inVirtualTime(t, func(t *testing.T) {
+		w := newWorld(t)
+		w.listForStock(w.film(20, 4))
+		var lookUps atomic.Int32
+		lookUp := func(rw http.ResponseWriter, r *http.Request) {
+			if r.FormValue("name") == originapi.StockName {
+				lookUps.Add(1)
+			}
+			w.lookup(rw, r)
 		}
-		w.lookup(rw, r)
-	}
-	busy := new(atomic.Bool)
-	busy.Store(true)
-	r := w.rider(withStock(t.TempDir())).goTo(w.ap(&fakeAP{lookup: lookUp, unasked: busy}))
-	r.until(func() bool { return r.stock.dir.InUse() })
-	lookUps.Store(0)
-	r.goTo(w.ap(&fakeAP{index: 1, lookup: lookUp, unasked: busy}))
-	time.Sleep(300 * time.Millisecond)
-	require.Zero(t, lookUps.Load())
-	r.goTo(w.ap(&fakeAP{index: 2, lookup: lookUp}))
-	r.until(func() bool { return r.stock.bytes() == stockedChunks*chunkBytes && lookUps.Load() > 0 })
+		busy := new(atomic.Bool)
+		busy.Store(true)
+		r := w.rider(withStock(t.TempDir())).goTo(w.ap(&fakeAP{lookup: lookUp, unasked: busy}))
+		r.until(func() bool { return r.stock.dir.InUse() })
+		lookUps.Store(0)
+		r.goTo(w.ap(&fakeAP{index: 1, lookup: lookUp, unasked: busy}))
+		time.Sleep(300 * time.Millisecond)
+		require.Zero(t, lookUps.Load())
+		r.goTo(w.ap(&fakeAP{index: 2, lookup: lookUp}))
+		r.until(func() bool { return r.stock.bytes() == stockedChunks*chunkBytes && lookUps.Load() > 0 })
+	})
 }
 
 func TestAChunkThatArrivesAfterItsPurgeIsNotStocked(t *testing.T) {

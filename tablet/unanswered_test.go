@@ -11,7 +11,6 @@ import (
 )
 
 func TestAViewStartsInTimeWhateverItsAccessPointLeavesUnanswered(t *testing.T) {
-	t.Parallel()
 	hang := http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) { <-r.Context().Done() })
 	for name, a := range map[string]*fakeAP{
 		"the hello":    {routes: map[string]http.Handler{"POST " + apapi.PathHello: hang}},
@@ -26,19 +25,21 @@ func TestAViewStartsInTimeWhateverItsAccessPointLeavesUnanswered(t *testing.T) {
 		"the end of a chunk": {send: sendThenHang(chunkBytes/10, false)},
 	} {
 		t.Run(name, func(t *testing.T) {
-			const mostTries = 12 // A busy machine only adds to the time, so the quickest counts.
-			w := newWorld(t)
-			film, allowed := w.film(1, 4), seconds(DefaultPhysics().StartupS)
-			w.ap(a)
-			took := longEnough
-			for try := 0; try < mostTries && took > allowed; try++ {
-				r := w.rider(withCellular(w)).goTo(a)
-				began := time.Now()
-				r.play(r.watch(0), film, 0, 1)
-				took = time.Since(began)
-				r.halt()
-			}
-			require.LessOrEqual(t, took, allowed)
+			inVirtualTime(t, func(t *testing.T) {
+				const mostTries = 12 // A busy machine only adds to the time, so the quickest counts.
+				w := newWorld(t)
+				film, allowed := w.film(1, 4), seconds(DefaultPhysics().StartupS)
+				w.ap(a)
+				took := longEnough
+				for try := 0; try < mostTries && took > allowed; try++ {
+					r := w.rider(withCellular(w)).goTo(a)
+					began := time.Now()
+					r.play(r.watch(0), film, 0, 1)
+					took = time.Since(began)
+					r.halt()
+				}
+				require.LessOrEqual(t, took, allowed)
+			})
 		})
 	}
 }

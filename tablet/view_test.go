@@ -114,36 +114,40 @@ func TestSimultaneousCallsShareOneTransfer(t *testing.T) {
 }
 
 func TestPausedViewStopsUsingCellular(t *testing.T) {
-	w := newWorld(t)
-	film := w.film(100, 0.1)
-	r := w.rider(withCellular(w), func(c *Config) { c.Physics.StartupS = 0.1 })
-	v := r.goTo(w.ap(&fakeAP{})).goTo(nil).watch(0)
-	r.play(v, film, 0, 2)
-	s, pausedAt := v.main.loader, r.now()
-	r.until(func() bool { return s.due > pausedAt+4 })
-	bySource, _ := r.brought()
-	require.Less(t, bySource[Cellular], int64(40*chunkBytes), "four seconds of playing would have taken more")
-	r.play(v, film, 2, 4)
+	inVirtualTime(t, func(t *testing.T) {
+		w := newWorld(t)
+		film := w.film(100, 0.1)
+		r := w.rider(withCellular(w), func(c *Config) { c.Physics.StartupS = 0.1 })
+		v := r.goTo(w.ap(&fakeAP{})).goTo(nil).watch(0)
+		r.play(v, film, 0, 2)
+		s, pausedAt := v.main.loader, r.now()
+		r.until(func() bool { return s.due > pausedAt+4 })
+		bySource, _ := r.brought()
+		require.Less(t, bySource[Cellular], int64(40*chunkBytes), "four seconds of playing would have taken more")
+		r.play(v, film, 2, 4)
+	})
 }
 
 func TestGatewayFollowsTheWiFi(t *testing.T) {
-	w := newWorld(t)
-	var joined atomic.Pointer[fakeAP]
-	var conn atomic.Pointer[net.Conn]
-	joined.Store(w.ap(&fakeAP{index: 5}))
-	r := w.rider(func(c *Config) {
-		c.Locator = Gateway{Address: "127.0.0.1:1", Link: Link{Dial: func(ctx context.Context, network, _ string) (net.Conn, error) {
-			c, err := w.dial(ctx, network, joined.Load().address)
-			conn.Store(&c)
-			return c, err
-		}}}
+	inVirtualTime(t, func(t *testing.T) {
+		w := newWorld(t)
+		var joined atomic.Pointer[fakeAP]
+		var conn atomic.Pointer[net.Conn]
+		joined.Store(w.ap(&fakeAP{index: 5}))
+		r := w.rider(func(c *Config) {
+			c.Locator = Gateway{Address: "127.0.0.1:1", Link: Link{Dial: func(ctx context.Context, network, _ string) (net.Conn, error) {
+				c, err := w.dial(ctx, network, joined.Load().address)
+				conn.Store(&c)
+				return c, err
+			}}}
+		})
+		r.until(func() bool { return slices.Contains(r.joins, 5) })
+		joined.Swap(w.ap(&fakeAP{index: 6})).frozen.Store(true) // out of range, with no goodbye
+		r.until(func() bool { return slices.Contains(r.joins, 6) })
+		joined.Store(w.ap(&fakeAP{index: 7}))
+		require.NoError(t, (*conn.Load()).Close())
+		r.until(func() bool { return slices.Contains(r.joins, 7) })
 	})
-	r.until(func() bool { return slices.Contains(r.joins, 5) })
-	joined.Swap(w.ap(&fakeAP{index: 6})).frozen.Store(true) // out of range, with no goodbye
-	r.until(func() bool { return slices.Contains(r.joins, 6) })
-	joined.Store(w.ap(&fakeAP{index: 7}))
-	require.NoError(t, (*conn.Load()).Close())
-	r.until(func() bool { return slices.Contains(r.joins, 7) })
 }
 
 func TestReplayTellsTheRouteAhead(t *testing.T) {

@@ -194,42 +194,48 @@ func TestAHeldFilmStopsOnceTheTabletKnowsThatItIsPurged(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			h := holdFilm(newWorld(t))
-			h.list().Purge(h.film)
-			learn(h)
-			h.requireEnded("purged")
+			inVirtualTime(t, func(t *testing.T) {
+				h := holdFilm(newWorld(t))
+				h.list().Purge(h.film)
+				learn(h)
+				h.requireEnded("purged")
+			})
 		})
 	}
 }
 
 func TestAHeldFilmStopsOnATabletThatStandsAtASite(t *testing.T) {
-	h := holdFilm(newWorld(t))
-	h.passCutOffSite()
-	h.requirePlays()
-	h.list().Purge(h.film)
-	h.withheld.SetLastLevel(time.Now().Add(-withholding.AskSiteAfter))
-	require.Eventually(t, func() bool { return !h.plays() }, longEnough, 10*time.Millisecond)
+	inVirtualTime(t, func(t *testing.T) {
+		h := holdFilm(newWorld(t))
+		h.passCutOffSite()
+		h.requirePlays()
+		h.list().Purge(h.film)
+		h.withheld.SetLastLevel(time.Now().Add(-withholding.AskSiteAfter))
+		require.Eventually(t, func() bool { return !h.plays() }, longEnough, 10*time.Millisecond)
+	})
 }
 
 func TestAHeldFilmStopsOverCellularAtASiteThatMissesItsPurge(t *testing.T) {
 	for _, isCutOff := range []bool{true, false} {
 		t.Run("", func(t *testing.T) {
-			h := holdFilm(newWorld(t))
-			stale := withholdtest.New(h.w.authority, "first")
-			cutOff := func(rw http.ResponseWriter, _ *http.Request) { rw.WriteHeader(http.StatusServiceUnavailable) }
-			h.goTo(h.w.ap(&fakeAP{list: stale, lookup: cutOff, cutOff: isCutOff}))
-			h.list().Purge(h.film)
+			inVirtualTime(t, func(t *testing.T) {
+				h := holdFilm(newWorld(t))
+				stale := withholdtest.New(h.w.authority, "first")
+				cutOff := func(rw http.ResponseWriter, _ *http.Request) { rw.WriteHeader(http.StatusServiceUnavailable) }
+				h.goTo(h.w.ap(&fakeAP{list: stale, lookup: cutOff, cutOff: isCutOff}))
+				h.list().Purge(h.film)
 
-			// A minute has passed, in which the site has been asked as usual.
-			k := h.withheld
-			k.SetLastVouched(time.Now().Add(-withholding.AskOriginAfter))
-			k.HearSiteAgain(stale.Version(), isCutOff)
-			if isCutOff {
-				require.Eventually(t, func() bool { return !h.plays() }, longEnough, 10*time.Millisecond)
-				return
-			}
-			h.requirePlays()
-			require.True(t, k.IsOriginDue(), "cellular was used beside a site that hears the origin")
+				// A minute has passed, in which the site has been asked as usual.
+				k := h.withheld
+				k.SetLastVouched(time.Now().Add(-withholding.AskOriginAfter))
+				k.HearSiteAgain(stale.Version(), isCutOff)
+				if isCutOff {
+					require.Eventually(t, func() bool { return !h.plays() }, longEnough, 10*time.Millisecond)
+					return
+				}
+				h.requirePlays()
+				require.True(t, k.IsOriginDue(), "cellular was used beside a site that hears the origin")
+			})
 		})
 	}
 }
@@ -255,17 +261,19 @@ func TestAHeldFilmStopsOnceTheOriginHasRefusedAChunkForItsPurge(t *testing.T) {
 func TestARestoredOriginOpensNothingThatTheTabletKnowsToBeWithheld(t *testing.T) {
 	for name, entry := range closings() {
 		t.Run(name, func(t *testing.T) {
-			h := holdFilm(newWorld(t))
-			h.list().Set(entry(h.film))
-			h.passSite()
-			h.list().Restore(2)
-			h.start(withCellular(h.w))
-			got := h.open("film")
-			want := map[string]string{"postponed": server.CauseUnreleased, "age limit": server.CauseAge}[name]
-			require.Contains(t, []int{http.StatusNotFound, http.StatusForbidden}, got.StatusCode)
-			require.Equal(t, want, got.Header.Get(server.CauseHeader))
-			require.Equal(t, name != "purged", h.plays())
-			h.until(func() bool { return h.list().Version().Revision > 0 }) // It has been handed back.
+			inVirtualTime(t, func(t *testing.T) {
+				h := holdFilm(newWorld(t))
+				h.list().Set(entry(h.film))
+				h.passSite()
+				h.list().Restore(2)
+				h.start(withCellular(h.w))
+				got := h.open("film")
+				want := map[string]string{"postponed": server.CauseUnreleased, "age limit": server.CauseAge}[name]
+				require.Contains(t, []int{http.StatusNotFound, http.StatusForbidden}, got.StatusCode)
+				require.Equal(t, want, got.Header.Get(server.CauseHeader))
+				require.Equal(t, name != "purged", h.plays())
+				h.until(func() bool { return h.list().Version().Revision > 0 }) // It has been handed back.
+			})
 		})
 	}
 }
