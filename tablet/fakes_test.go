@@ -48,7 +48,7 @@ func TestMain(m *testing.M) {
 	m.Run()
 }
 
-// world is an origin and access points that speak the real protocols over TLS, and misbehave on request.
+// A world is an origin and access points, which are either real or made up.
 type world struct {
 	*testing.T
 	authority *trust.Authority
@@ -57,6 +57,13 @@ type world struct {
 	dial   wire.DialFunc
 	player *http.Client
 
+	// One of these is nil.
+	town *town
+	*fakeOrigin
+}
+
+// A fakeOrigin speaks the real protocols over TLS, and misbehaves on request.
+type fakeOrigin struct {
 	mu      sync.Mutex
 	current map[string]originapi.Lookup
 	blobs   map[title.Hash][]byte
@@ -75,19 +82,22 @@ type world struct {
 // need the real clock: a lease runs by the kernel's.
 var inVirtualTime = origintest.InVirtualTime
 
+func emptyWorld(t *testing.T, authority *trust.Authority) *world {
+	w := &world{T: t, authority: authority, dial: wire.Dialer(new(net.Dialer))}
+	w.player = &http.Client{Transport: &http.Transport{DialContext: w.dial}}
+	t.Cleanup(w.player.CloseIdleConnections)
+	return w
+}
+
+// newWorld gives one that is made up. See newTown for a real one.
 func newWorld(t *testing.T) *world {
 	if wire.Substituted() == nil {
 		t.Parallel()
 	}
 	authority, err := trust.NewAuthority()
 	require.NoError(t, err)
-	w := &world{
-		T: t, authority: authority,
-		current: map[string]originapi.Lookup{}, blobs: map[title.Hash][]byte{}, tracks: map[chunk.TrackID]*title.Track{},
-	}
-	w.dial = wire.Dialer(new(net.Dialer))
-	w.player = &http.Client{Transport: &http.Transport{DialContext: w.dial}}
-	t.Cleanup(w.player.CloseIdleConnections)
+	w := emptyWorld(t, authority)
+	w.fakeOrigin = &fakeOrigin{current: map[string]originapi.Lookup{}, blobs: map[title.Hash][]byte{}, tracks: map[chunk.TrackID]*title.Track{}}
 	w.withheld.Store(withholdtest.New(authority, "first"))
 	mux := http.NewServeMux()
 	routeList(mux, func() listServer { return w.withheld.Load() })
@@ -164,6 +174,9 @@ func (w *world) blob(rw http.ResponseWriter, r *http.Request) {
 }
 
 func (w *world) publish(p *publish.Package) *publish.Package {
+	if w.town != nil {
+		return w.publishInTown(p)
+	}
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	m := p.Manifest
@@ -182,9 +195,16 @@ func (w *world) publish(p *publish.Package) *publish.Package {
 	return p
 }
 
+func (w *world) filmsVersion() uint64 {
+	if w.town != nil {
+		return w.town.versions["film"]
+	}
+	return w.current["film"].Version
+}
+
 // film publishes a new version of the title "film".
 func (w *world) film(chunks int, seconds float64) *publish.Package {
-	p, err := publish.Synthetic("film", w.current["film"].Version, chunks, chunkBytes, seconds)
+	p, err := publish.Synthetic("film", w.filmsVersion(), chunks, chunkBytes, seconds)
 	require.NoError(w, err)
 	return w.publish(p)
 }
@@ -232,6 +252,7 @@ type fakeAP struct {
 }
 
 func (w *world) ap(a *fakeAP) *fakeAP {
+	require.Nil(w, w.town, "a town has real ones")
 	if a.record == nil {
 		a.record = w.record(1)
 	}
@@ -317,6 +338,14 @@ func (w *world) ap(a *fakeAP) *fakeAP {
 	return a
 }
 
+// contact is nil for no access point.
+func (a *fakeAP) contact() *Contact {
+	if a == nil {
+		return nil
+	}
+	return &Contact{Address: a.address, AP: a.index}
+}
+
 type freezable struct {
 	net.Listener
 	frozen *atomic.Bool
@@ -356,7 +385,7 @@ type rider struct {
 	*engine
 	whole
 	w     *world
-	moves chan *fakeAP
+	moves chan *Contact
 	// halt returns once the tablet has stopped.
 	halt func()
 
@@ -407,7 +436,7 @@ func withRoom(chunks float64) func(*Config) {
 }
 
 func (w *world) rider(options ...func(*Config)) *rider {
-	r := &rider{w: w, moves: make(chan *fakeAP)}
+	r := &rider{w: w, moves: make(chan *Contact)}
 	cfg := Config{
 		Bundle: w.authority.Bundle, Locator: r, Physics: DefaultPhysics(),
 		History: r.keepEvent,
@@ -440,11 +469,11 @@ func (w *world) rider(options ...func(*Config)) *rider {
 
 // Locate implements Locator.
 func (r *rider) Locate(ctx context.Context, visit func(context.Context, Contact)) {
-	for at := (*fakeAP)(nil); ctx.Err() == nil; {
+	for at := (*Contact)(nil); ctx.Err() == nil; {
 		inRange, leave := context.WithCancel(ctx)
 		var visiting sync.WaitGroup
 		if at != nil {
-			c := Contact{Address: at.address, AP: at.index}
+			c := *at
 			visiting.Go(func() { visit(inRange, c) })
 		}
 		select {
@@ -457,9 +486,19 @@ func (r *rider) Locate(ctx context.Context, visit func(context.Context, Contact)
 }
 
 // goTo moves the tablet to an access point, or out of range.
-func (r *rider) goTo(a *fakeAP) *rider {
-	r.moves <- a
-	r.until(func() bool { return a == nil && r.radio == nil || a != nil && r.radio != nil && r.radio.ap == a.index })
+func (r *rider) goTo(a *fakeAP) *rider { return r.move(a.contact()) }
+
+// goToSite moves the tablet to an access point that behaves, which in a town is a real one.
+func (r *rider) goToSite() *rider {
+	if r.w.town == nil {
+		return r.goTo(r.w.ap(&fakeAP{}))
+	}
+	return r.move(r.w.realSite())
+}
+
+func (r *rider) move(to *Contact) *rider {
+	r.moves <- to
+	r.until(func() bool { return to == nil && r.radio == nil || to != nil && r.radio != nil && r.radio.ap == to.AP })
 	return r
 }
 

@@ -99,7 +99,7 @@ func TestAccessPointOfAnotherClusterIsNotJoined(t *testing.T) {
 		require.NoError(t, err)
 		stranger := (&world{T: t, authority: authority}).ap(&fakeAP{})
 		r := w.rider()
-		r.moves <- stranger
+		r.moves <- stranger.contact()
 		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 		defer cancel()
 		_, err = r.Open(ctx, Start{Title: "film"})

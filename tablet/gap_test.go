@@ -81,9 +81,9 @@ func TestFFmpegIsGivenNothingPastAChunkThatCantCome(t *testing.T) {
 
 func TestFFmpegsFilmEndsWhenOnlyAnAccessPointRefusesTheTablet(t *testing.T) {
 	inVirtualTime(t, func(t *testing.T) {
-		w := newWorld(t)
+		w := newTown(t)
 		w.ladder(2, 4)
-		r := w.rider().goTo(w.ap(&fakeAP{}))
+		r := w.rider().goToSite()
 		r.server.ChunkTimeout = 50 * time.Millisecond
 		urls := r.chunkURLs()
 		r.goTo(nil)

@@ -26,7 +26,7 @@ func (w *world) ladder(chunks int, seconds float64) *publish.Package {
 
 func (w *world) ladderOf(largest, chunks int, seconds float64) *publish.Package {
 	dir, top := w.TempDir(), "#EXTM3U\n"
-	noise := rand.NewChaCha8([32]byte{byte(w.current["film"].Version)})
+	noise := rand.NewChaCha8([32]byte{byte(w.filmsVersion())})
 	for rung := 2; rung >= 0; rung-- {
 		top += fmt.Sprintf("#EXT-X-STREAM-INF:BANDWIDTH=%d,RESOLUTION=%dx%[2]d\n%d.m3u8\n", 100_000>>rung, 800>>rung, rung)
 		media := "#EXTM3U\n#EXT-X-TARGETDURATION:4\n"
@@ -85,7 +85,7 @@ func (r *rider) playLadder(film *publish.Package) (rungs []int) {
 
 func TestLadderPlaysItsLargestRungWhereThereIsRoom(t *testing.T) {
 	inVirtualTime(t, func(t *testing.T) {
-		w := newWorld(t)
+		w := newTown(t)
 		film := w.ladder(6, 0.5)
 		var handed []int
 		r := w.rider(withCellular(w), func(c *Config) {
@@ -119,9 +119,9 @@ func TestLadderStepsDownWhereOnlyItsSmallestRungComes(t *testing.T) {
 
 func TestLadderIsLookedForInEveryRung(t *testing.T) {
 	inVirtualTime(t, func(t *testing.T) {
-		w := newWorld(t)
+		w := newTown(t)
 		film := w.ladder(6, 0.5)
-		r := w.rider().goTo(w.ap(&fakeAP{}))
+		r := w.rider().goToSite()
 		require.Len(t, r.playLadder(film), 6)
 		offered := map[string]bool{}
 		r.locked(func() {

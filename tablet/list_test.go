@@ -125,7 +125,7 @@ func TestATabletTellsASiteThatRefusesItThatItHasBeenEnrolledAgain(t *testing.T) 
 
 		refusing := &fakeAP{list: stale}
 		refusing.refusal.Store(refusal)
-		h.moves <- h.w.ap(refusing)
+		h.moves <- h.w.ap(refusing).contact()
 		require.Eventually(t, func() bool { return len(stale.Returns()) > 0 }, longEnough, 10*time.Millisecond)
 		told := withhold.Open(withhold.Config{Bundle: h.cfg.Bundle})
 		require.NoError(t, told.Hear(originapi.Parts{refusal.Proof}))

@@ -122,9 +122,9 @@ func TestEachChunkCountsOnceThroughStopsKillsRepeatsAndSwaps(t *testing.T) {
 
 func TestAChunkThatGoesOutAsTheTabletStopsIsCounted(t *testing.T) {
 	inVirtualTime(t, func(t *testing.T) {
-		w := newWorld(t)
+		w := newTown(t)
 		film := w.film(40, 4)
-		r := w.rider(withRoom(6), withSpool(t.TempDir())).goTo(w.ap(&fakeAP{}))
+		r := w.rider(withRoom(6), withSpool(t.TempDir())).goToSite()
 		view, ctx := r.beginFilm(), r.limit()
 		require.True(t, r.give(ctx, view, 0) && r.give(ctx, view, 1))
 		given := make(chan bool)

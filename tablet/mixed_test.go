@@ -113,9 +113,9 @@ func TestSkipOfOneChunkIsASeek(t *testing.T) {
 
 func TestPlayerThatComesBackFromAPauseIsGivenTime(t *testing.T) {
 	inVirtualTime(t, func(t *testing.T) {
-		w := newWorld(t)
+		w := newTown(t)
 		w.ladder(8, 0.2)
-		r := w.rider().goTo(w.ap(&fakeAP{}))
+		r := w.rider().goToSite()
 		urls := r.chunkURLs()
 		w.call(http.MethodGet, urls[0], "")
 		r.until(func() bool { return r.now() > r.loaders[0].due+pausedAfter })
@@ -127,9 +127,9 @@ func TestPlayerThatComesBackFromAPauseIsGivenTime(t *testing.T) {
 
 func TestFlickingThroughTitlesLeavesOnlyTheLastReadingAhead(t *testing.T) {
 	inVirtualTime(t, func(t *testing.T) {
-		w := newWorld(t)
+		w := newTown(t)
 		w.film(30, 4)
-		r := w.rider().goTo(w.ap(&fakeAP{}))
+		r := w.rider().goToSite()
 		address := r.address()
 		ask := func(top answer, index int) {
 			got := w.call(http.MethodGet, top.beside("chunks.ts"), "", "Range", fmt.Sprintf("bytes=%d-%[1]d", index*chunkBytes))

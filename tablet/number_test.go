@@ -29,7 +29,7 @@ func TestATabletPlaysOnWhileAPlacementsRecordHangsOnItsDisk(t *testing.T) {
 				return durable.WriteFile(path, b, mode)
 			})
 		})
-		r.moves <- w.ap(&fakeAP{})
+		r.moves <- w.ap(&fakeAP{}).contact()
 		<-hung
 		require.Eventually(t, r.mu.TryLock, 5*time.Second, time.Millisecond, "the tablet has stopped")
 		r.mu.Unlock()

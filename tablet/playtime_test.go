@@ -41,7 +41,7 @@ type hourAhead struct {
 func readAhead(w *world, chunks int, header []string, keepsConnections bool) *hourAhead {
 	w.ladder(60, 60)
 	h := &hourAhead{header: header, player: &http.Transport{DialContext: w.dial, DisableKeepAlives: !keepsConnections}, began: time.Now()}
-	h.rider = w.rider(withSpool(w.TempDir())).goTo(w.ap(&fakeAP{}))
+	h.rider = w.rider(withSpool(w.TempDir())).goToSite()
 	h.view = w.call(http.MethodGet, h.address()+"/titles/film/published.m3u8", "").beside(".")
 	w.Cleanup(h.player.CloseIdleConnections)
 	for i := range chunks {
@@ -74,7 +74,7 @@ func (h *hourAhead) requireCount(least float64) {
 
 func TestWhatFFmpegHasReadAheadCountsUntilItLeaves(t *testing.T) {
 	inVirtualTime(t, func(t *testing.T) {
-		h := readAhead(newWorld(t), 60, asFFmpegItself, true)
+		h := readAhead(newTown(t), 60, asFFmpegItself, true)
 		h.requireCount(50)
 		h.letPass(100)
 		h.requireCount(210)
@@ -94,7 +94,7 @@ func TestAFilmThatIsReadAtOnceAndThenPlayedCountsInFull(t *testing.T) {
 	for name, header := range map[string][]string{"a browser": asBrowser, "ffmpeg with a connection for each chunk": asFFmpegItself} {
 		t.Run(name, func(t *testing.T) {
 			inVirtualTime(t, func(t *testing.T) {
-				h := readAhead(newWorld(t), 60, header, false)
+				h := readAhead(newTown(t), 60, header, false)
 				h.requireCount(50)
 				h.letPass(900)
 				h.requireCount(1810)
@@ -114,7 +114,7 @@ func TestAFilmThatIsReadAtOnceAndThenPlayedCountsInFull(t *testing.T) {
 
 func TestInMidFilmOnlyAnotherRequestShowsThatAPlayerIsStillThere(t *testing.T) {
 	inVirtualTime(t, func(t *testing.T) {
-		h := readAhead(newWorld(t), 30, asBrowser, true)
+		h := readAhead(newTown(t), 30, asBrowser, true)
 		h.letPass(300)
 		h.requireCount(50)
 		h.read(30)
@@ -141,7 +141,7 @@ func (h *hourAhead) requirePlaysOn() {
 // mpv seeks to the last chunk when what it reads has met what it had.
 func TestFFmpegIsSeenToLeaveAfterASeekToTheLastChunk(t *testing.T) {
 	inVirtualTime(t, func(t *testing.T) {
-		h := readAhead(newWorld(t), 30, asFFmpegItself, true)
+		h := readAhead(newTown(t), 30, asFFmpegItself, true)
 		h.hangUp()
 		h.read(59)
 		h.hangUp()
@@ -153,7 +153,7 @@ func TestFFmpegIsSeenToLeaveAfterASeekToTheLastChunk(t *testing.T) {
 
 func TestAFilmThatIsEncryptedAfterAClearLeadCountsInFull(t *testing.T) {
 	inVirtualTime(t, func(t *testing.T) {
-		h := readAhead(newWorld(t), 3, asFFmpegItself, true)
+		h := readAhead(newTown(t), 3, asFFmpegItself, true)
 		lead := h.player // ffmpeg opens each connection before it closes the last.
 		h.player = &http.Transport{DialContext: h.w.dial, DisableKeepAlives: true}
 		for i := 3; i < 60; i++ {
@@ -170,7 +170,7 @@ func TestAFilmThatIsEncryptedAfterAClearLeadCountsInFull(t *testing.T) {
 
 func TestAProxyThatClosesItsIdleConnectionsEndsNoView(t *testing.T) {
 	inVirtualTime(t, func(t *testing.T) {
-		h := readAhead(newWorld(t), 60, asFFmpeg, true)
+		h := readAhead(newTown(t), 60, asFFmpeg, true)
 		h.hangUp()
 		h.requirePlaysOn()
 	})
@@ -178,7 +178,7 @@ func TestAProxyThatClosesItsIdleConnectionsEndsNoView(t *testing.T) {
 
 func TestARequestThatGetsNothingShowsThatAPlayerIsStillThere(t *testing.T) {
 	inVirtualTime(t, func(t *testing.T) {
-		h := readAhead(newWorld(t), 10, asBrowser, true)
+		h := readAhead(newTown(t), 10, asBrowser, true)
 		h.goTo(nil)
 		h.server.ChunkTimeout = 50 * time.Millisecond
 		h.letPass(600)

@@ -96,7 +96,7 @@ func TestAListIsCurrentOnlyByALookUpOfItsOwn(t *testing.T) {
 
 func TestCellularConnectionsThatHaveDiedAreReplaced(t *testing.T) {
 	inVirtualTime(t, func(t *testing.T) {
-		w := newWorld(t)
+		w := newTown(t)
 		film := w.film(100, 4)
 		var dead atomic.Pointer[atomic.Bool]
 		dead.Store(new(atomic.Bool))
@@ -119,9 +119,9 @@ func TestCellularConnectionsThatHaveDiedAreReplaced(t *testing.T) {
 
 func TestReadingAheadComesBackWhenTheDiskHasRoom(t *testing.T) {
 	inVirtualTime(t, func(t *testing.T) {
-		w := newWorld(t)
+		w := newTown(t)
 		film := w.film(12, 4)
-		r := w.rider().goTo(w.ap(&fakeAP{}))
+		r := w.rider().goToSite()
 		disk := &smallShelf{Shelf: r.held.shelf}
 		r.locked(func() { r.held.shelf = disk })
 		v := r.watch(0)

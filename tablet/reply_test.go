@@ -42,9 +42,9 @@ func (r *rider) firstChunks() []string {
 
 func TestEveryWaitEndsWithItsCause(t *testing.T) {
 	inVirtualTime(t, func(t *testing.T) {
-		w := newWorld(t)
+		w := newTown(t)
 		w.ladder(2, 4)
-		r := w.rider().goTo(w.ap(&fakeAP{}))
+		r := w.rider().goToSite()
 		r.server.ChunkTimeout, r.server.FfmpegTimeout = 50*time.Millisecond, 200*time.Millisecond
 		urls := r.firstChunks()
 		r.goTo(nil)
@@ -99,9 +99,9 @@ func TestAPacedPlayerBringsNoDeadlineForward(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			inVirtualTime(t, func(t *testing.T) {
-				w := newWorld(t)
+				w := newTown(t)
 				rungs(w)
-				r := w.rider(withRoom(6)).goTo(w.ap(&fakeAP{}))
+				r := w.rider(withRoom(6)).goToSite()
 				view, err := r.open(r.limit(), "film", 0)
 				require.NoError(t, err)
 				f := view.lockedFeed(view.edition.MainLadder()...)
@@ -138,9 +138,9 @@ func TestAPacedPlayerBringsNoDeadlineForward(t *testing.T) {
 
 func TestAChunkThatIsHeldBackGoesOutWhenTheTabletStops(t *testing.T) {
 	inVirtualTime(t, func(t *testing.T) {
-		w := newWorld(t)
+		w := newTown(t)
 		film := w.ladder(40, 4)
-		r := w.rider(withRoom(6), withSpool(t.TempDir())).goTo(w.ap(&fakeAP{}))
+		r := w.rider(withRoom(6), withSpool(t.TempDir())).goToSite()
 		urls := r.chunkURLs()
 		w.call(http.MethodGet, urls[0], "")
 		w.call(http.MethodGet, urls[1], "")
@@ -230,9 +230,9 @@ func TestOnlyABrowsersLastTryIsKeptAliveWithFiller(t *testing.T) {
 
 func TestAPassengerWhoSeeksIsGivenRoomToSkip(t *testing.T) {
 	inVirtualTime(t, func(t *testing.T) {
-		w := newWorld(t)
+		w := newTown(t)
 		w.film(60, 4)
-		r := w.rider(withRoom(8)).goTo(w.ap(&fakeAP{}))
+		r := w.rider(withRoom(8)).goToSite()
 		view, err := r.open(r.limit(), "film", 0)
 		require.NoError(t, err)
 		f := view.lockedFeed(0)

@@ -85,7 +85,7 @@ func TestViewingTimeOutlastsARestart(t *testing.T) {
 func TestTheCellularCapHoldsAcrossRestartsAndSaysSo(t *testing.T) {
 	inVirtualTime(t, func(t *testing.T) {
 		const limit = 5 * chunkBytes
-		w := newWorld(t)
+		w := newTown(t)
 		film, spool := w.film(20, 0.1), t.TempDir()
 		options := []func(*Config){withSpool(spool), withCellular(w), func(c *Config) { c.CellularCap = limit }}
 		r := w.rider(options...)
@@ -110,7 +110,7 @@ func TestTheCellularCapHoldsAcrossRestartsAndSaysSo(t *testing.T) {
 		require.Contains(t, metrics, "roadside_tablet_cellular_bytes_total 0\n")
 		require.Contains(t, metrics, "roadside_tablet_player_failures_total 1\n")
 
-		r.goTo(w.ap(&fakeAP{}))
+		r.goToSite()
 		r.play(r.watch(0), film, 0, 20)
 	})
 }

@@ -115,10 +115,10 @@ func TestSimultaneousCallsShareOneTransfer(t *testing.T) {
 
 func TestPausedViewStopsUsingCellular(t *testing.T) {
 	inVirtualTime(t, func(t *testing.T) {
-		w := newWorld(t)
+		w := newTown(t)
 		film := w.film(100, 0.1)
 		r := w.rider(withCellular(w), func(c *Config) { c.Physics.StartupS = 0.1 })
-		v := r.goTo(w.ap(&fakeAP{})).goTo(nil).watch(0)
+		v := r.goToSite().goTo(nil).watch(0)
 		r.play(v, film, 0, 2)
 		s, pausedAt := v.main.loader, r.now()
 		r.until(func() bool { return s.due > pausedAt+4 })

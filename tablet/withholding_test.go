@@ -399,7 +399,7 @@ func TestASitesRefusalEndsAViewOnlyIfTheOriginHasSignedIt(t *testing.T) {
 			site := h.w.ap(&fakeAP{})
 			site.refusal.Store(c.refusal(h))
 			h.start()
-			h.moves <- site
+			h.moves <- site.contact()
 			h.until(func() (isRefused bool) {
 				h.links.EditRefusals(func(s *link.Refusals) { isRefused = s.BySite != nil })
 				return isRefused
