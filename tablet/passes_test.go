@@ -62,37 +62,35 @@ func (c *rotation) advance(r *rider) {
 func TestAViewsPassOutlastsARotation(t *testing.T) {
 	for _, name := range []string{"in memory", "only saved"} {
 		t.Run(name, func(t *testing.T) {
-			inVirtualTime(t, func(t *testing.T) {
-				c, spool := newRotation(t), t.TempDir()
-				w := c.w
-				w.film(3, 4)
-				start := func() *rider {
-					return w.rider(withSpool(spool), func(cfg *Config) { cfg.Bundle = w.authority.Bundle.Public() })
-				}
-				r := start().goTo(c.site)
-				w.call(http.MethodGet, r.address()+TitlePath("film"), "")
-				id := r.seats.Own.Views.Describe()[0].ID
-				if name == "only saved" {
-					r.halt()
-					r = start().goTo(c.site)
-				}
-				c.advance(r)
-				c.advance(r)
-				require.Eventually(t, func() bool {
-					files, _ := spooled(spool, "passes")
-					return len(files) == 1
-				}, 10*time.Second, 5*time.Millisecond, "no pass was renewed")
-				c.advance(r)
-
-				requireGood := func(r *rider) {
-					lookup, err := r.viewAt(id).edition.Pass().Verify(r.cfg.Bundle)
-					require.NoError(t, err)
-					require.Equal(t, originapi.Live, lookup.State)
-				}
-				requireGood(r)
+			c, spool := newRotation(t), t.TempDir()
+			w := c.w
+			w.film(3, 4)
+			start := func() *rider {
+				return w.rider(withSpool(spool), func(cfg *Config) { cfg.Bundle = w.authority.Bundle.Public() })
+			}
+			r := start().goTo(c.site)
+			w.call(http.MethodGet, r.address()+TitlePath("film"), "")
+			id := r.seats.Own.Views.Describe()[0].ID
+			if name == "only saved" {
 				r.halt()
-				requireGood(start())
-			})
+				r = start().goTo(c.site)
+			}
+			c.advance(r)
+			c.advance(r)
+			require.Eventually(t, func() bool {
+				files, _ := spooled(spool, "passes")
+				return len(files) == 1
+			}, 10*time.Second, 5*time.Millisecond, "no pass was renewed")
+			c.advance(r)
+
+			requireGood := func(r *rider) {
+				lookup, err := r.viewAt(id).edition.Pass().Verify(r.cfg.Bundle)
+				require.NoError(t, err)
+				require.Equal(t, originapi.Live, lookup.State)
+			}
+			requireGood(r)
+			r.halt()
+			requireGood(start())
 		})
 	}
 }

@@ -129,25 +129,23 @@ func TestPausedViewStopsUsingCellular(t *testing.T) {
 }
 
 func TestGatewayFollowsTheWiFi(t *testing.T) {
-	inVirtualTime(t, func(t *testing.T) {
-		w := newWorld(t)
-		var joined atomic.Pointer[fakeAP]
-		var conn atomic.Pointer[net.Conn]
-		joined.Store(w.ap(&fakeAP{index: 5}))
-		r := w.rider(func(c *Config) {
-			c.Locator = Gateway{Address: "127.0.0.1:1", Link: Link{Dial: func(ctx context.Context, network, _ string) (net.Conn, error) {
-				c, err := w.dial(ctx, network, joined.Load().address)
-				conn.Store(&c)
-				return c, err
-			}}}
-		})
-		r.until(func() bool { return slices.Contains(r.joins, 5) })
-		joined.Swap(w.ap(&fakeAP{index: 6})).frozen.Store(true) // out of range, with no goodbye
-		r.until(func() bool { return slices.Contains(r.joins, 6) })
-		joined.Store(w.ap(&fakeAP{index: 7}))
-		require.NoError(t, (*conn.Load()).Close())
-		r.until(func() bool { return slices.Contains(r.joins, 7) })
+	w := newWorld(t)
+	var joined atomic.Pointer[fakeAP]
+	var conn atomic.Pointer[net.Conn]
+	joined.Store(w.ap(&fakeAP{index: 5}))
+	r := w.rider(func(c *Config) {
+		c.Locator = Gateway{Address: "127.0.0.1:1", Link: Link{Dial: func(ctx context.Context, network, _ string) (net.Conn, error) {
+			c, err := w.dial(ctx, network, joined.Load().address)
+			conn.Store(&c)
+			return c, err
+		}}}
 	})
+	r.until(func() bool { return slices.Contains(r.joins, 5) })
+	joined.Swap(w.ap(&fakeAP{index: 6})).frozen.Store(true) // out of range, with no goodbye
+	r.until(func() bool { return slices.Contains(r.joins, 6) })
+	joined.Store(w.ap(&fakeAP{index: 7}))
+	require.NoError(t, (*conn.Load()).Close())
+	r.until(func() bool { return slices.Contains(r.joins, 7) })
 }
 
 func TestReplayTellsTheRouteAhead(t *testing.T) {
