@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"math"
 	"time"
+
+	"velmora.example/roadside.git/internal/base/pause"
 )
 
 const (
@@ -118,7 +120,7 @@ func (w *window) adjusted(r *round, trip float64) float64 {
 
 // settle gives new lanes time to show what they carry.
 func (w *window) settle(now time.Time) {
-	w.cramped, w.settled = 0, now.Add(seconds(settleTrips*(w.trip+w.swing+roundMargin)))
+	w.cramped, w.settled = 0, now.Add(pause.Seconds(settleTrips*(w.trip+w.swing+roundMargin)))
 }
 
 // fitting is the size for the last round's rate.

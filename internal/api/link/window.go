@@ -108,7 +108,7 @@ func (w *window) wrote(now time.Time, bytes int) {
 	}
 	if w.rampRounds == 0 { // The best rate of late says little if the writer has been slow.
 		pace := max(paceGain*w.peak, float64(w.size)/(w.trip+w.swing+2*queueTime))
-		w.paced = w.paced.Add(seconds(float64(bytes) / pace))
+		w.paced = w.paced.Add(pause.Seconds(float64(bytes) / pace))
 	}
 	w.written += int64(bytes)
 }
@@ -127,10 +127,10 @@ func (w *window) room(now time.Time) (bytes int, wait time.Duration) {
 	}
 	soonest, quiet := min(max(w.trip/2, soonestLook), RefillEvery.Seconds()), now.Sub(w.heard).Seconds()
 	if w.rampRounds > 0 || w.ranDry || w.dip.size > 0 {
-		return 0, seconds(min(max(quiet/8, soonest/2, soonestLook), rarestLook))
+		return 0, pause.Seconds(min(max(quiet/8, soonest/2, soonestLook), rarestLook))
 	}
 	lasts := float64(w.inFlight())/w.rate - w.trip - w.swing - refillMargin
-	return 0, pause.OnGrid(seconds(max(min(max(lasts, soonest), 1.5*RefillEvery.Seconds()), min(quiet/16, rarestLook))), RefillEvery)
+	return 0, pause.OnGrid(pause.Seconds(max(min(max(lasts, soonest), 1.5*RefillEvery.Seconds()), min(quiet/16, rarestLook))), RefillEvery)
 }
 
 // see takes in a look, and gives the number of lanes that would help, or 0.
@@ -185,5 +185,3 @@ func (w *window) open(arrived int64, since, trip float64) {
 }
 
 func (w *window) resize(bytes float64) { w.size = int(min(max(bytes, leastWindow), largestWindow)) }
-
-func seconds(s float64) time.Duration { return time.Duration(s * float64(time.Second)) }

@@ -9,6 +9,8 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"velmora.example/roadside.git/internal/base/pause"
 )
 
 // A model is a path with one queue, whose TCP holds nothing back.
@@ -42,9 +44,9 @@ func (f *flow) send(bytes int) (queue float64) {
 		if m.free.Before(now) {
 			m.free = now
 		}
-		m.free = m.free.Add(seconds(usualPacket / m.rate))
+		m.free = m.free.Add(pause.Seconds(usualPacket / m.rate))
 		wander := rand.New(rand.NewPCG(uint64(m.free.UnixMilli()/50), 1)).Float64()
-		if due := m.free.Add(seconds(m.trip + m.jitter*wander)); due.After(m.last) {
+		if due := m.free.Add(pause.Seconds(m.trip + m.jitter*wander)); due.After(m.last) {
 			m.last = due
 		}
 		f.packets = append(f.packets, packet{now, m.last})

@@ -136,7 +136,7 @@ func (c *Conn) awaitRoom() error {
 		case !deadline.IsZero() && time.Now().After(deadline):
 			return os.ErrDeadlineExceeded
 		case room > 0:
-			pause.Unless(context.Background(), seconds(rarestLook), c.credit.raised)
+			pause.Unless(context.Background(), pause.Seconds(rarestLook), c.credit.raised)
 		default:
 			time.Sleep(wait)
 		}

@@ -35,3 +35,6 @@ func OnGrid(d, step time.Duration) time.Duration {
 
 // Chore gives the pause before the next round of work that comes every so many seconds. All such work shares one wake-up.
 func Chore(every time.Duration) time.Duration { return OnGrid(every, time.Second) }
+
+// Seconds gives a wait that was worked out as a number of seconds.
+func Seconds(s float64) time.Duration { return time.Duration(s * float64(time.Second)) }

@@ -98,4 +98,4 @@ func (v *valve) wait(ctx context.Context) error {
 }
 
 // seconds converts a time, which may be infinite, to a duration of at most an hour.
-func seconds(s float64) time.Duration { return time.Duration(min(s, 3600) * float64(time.Second)) }
+func seconds(s float64) time.Duration { return pause.Seconds(min(s, 3600)) }
