@@ -264,6 +264,7 @@ Begin with [the choice of design](00-reading-and-design.md), and [where the time
 | [third-reading-of-tests](third-reading-of-tests.md) | Fifty planted faults showed where the new tests had less cover |
 | [fourth-reading-of-tests](fourth-reading-of-tests.md) | Deleted mechanisms had taken three behaviours with them |
 | [virtual-time-check](virtual-time-check.md) | Of 36 planted faults, tests in virtual time had lost three, and a lock held across a write could hang them |
+| [tablet-virtual-time](tablet-virtual-time.md) | 101 of the tablet's tests take 67 s in place of 280, and 21 of them use a real origin and real sites |
 | [design-review](design-review.md) | Two readings of the code by strangers |
 | [layout](layout.md) | The folders follow a chunk's way |
 | [tablet-parts](tablet-parts.md) | The tablet is an engine and 13 parts, each with its own lock |
