@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"velmora.example/roadside.git/internal/keep/blob"
+	"velmora.example/roadside.git/internal/keep/origin/replica"
 	"velmora.example/roadside.git/internal/media/title"
 )
 
@@ -92,6 +93,9 @@ func (m *maintainer) healRoots(ctx context.Context, roots []title.Hash) (map[tit
 	leavesOf := map[title.Hash][]title.Chunk{}
 	objects = nil
 	for _, root := range roots {
+		if lacking[root] && errors.Is(cause, replica.ErrSilent) { // A read of it would wait for that node.
+			continue
+		}
 		leaves, err := m.leaves(ctx, root) // That also keeps an outline from hiding a lost manifest.
 		if lacking[root] || errors.Is(err, errPurged) {
 			continue
@@ -146,15 +150,25 @@ func (m *maintainer) fetchLacking(ctx context.Context, objects []title.Chunk) (m
 	var mu sync.Mutex
 	var fetchErr error
 	// A batch that can't be stored, as on a full disk, stops the rest. One that can't be fetched doesn't.
-	group, ctx := errgroup.WithContext(ctx)
+	group, storing := errgroup.WithContext(ctx)
 	group.SetLimit(fetchesAtOnce)
-	for batch := range title.Batches(absent) {
+	lost := m.lacks().lost
+	fetch := func(hashes []title.Hash) ([]title.Object, error) {
+		if storing.Err() != nil || !lost[hashes[0]] {
+			return m.shelf.Fetch(storing, hashes)
+		}
+		return m.shelf.FetchAgain(ctx, hashes)
+	}
+	// What was lost has batches of its own, or a silent node would hold up the rest for its sake.
+	again := slices.DeleteFunc(slices.Clone(absent), func(object title.Chunk) bool { return !lost[object.Hash] })
+	fresh := slices.DeleteFunc(slices.Clone(absent), func(object title.Chunk) bool { return lost[object.Hash] })
+	for _, batch := range slices.AppendSeq(slices.Collect(title.Batches(fresh)), title.Batches(again)) {
 		group.Go(func() error {
-			found, err := m.shelf.Fetch(ctx, title.Hashes(batch))
-			if ctx.Err() != nil {
-				return ctx.Err()
+			found, err := fetch(title.Hashes(batch))
+			if storing.Err() != nil {
+				return storing.Err()
 			}
-			if err := m.shelf.Store.Put(ctx, found); err != nil {
+			if err := m.shelf.Store.Put(storing, found); err != nil {
 				return fmt.Errorf("%s %w: %w", m.group.Self.Name, errUnstored, err)
 			}
 			m.metrics.healed.Add(float64(len(found)))

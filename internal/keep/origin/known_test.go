@@ -8,15 +8,12 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
-	"sync"
-	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"velmora.example/roadside.git/internal/api/originapi"
-	"velmora.example/roadside.git/internal/api/trust"
 	"velmora.example/roadside.git/internal/api/wire"
 	"velmora.example/roadside.git/internal/base/known"
 	"velmora.example/roadside.git/internal/keep/backup"
@@ -148,43 +145,6 @@ func TestKnownIssueAManifestOnAnAbsentNodeHoldsUpTheCatalogue(t *testing.T) {
 	known.Bug(t, listed, "no title is listed: %v", list())
 	c.Start(2)
 	c.Await(list)
-}
-
-func TestKnownIssueALostObjectAndASilentNodeHoldUpAPurge(t *testing.T) {
-	t.Parallel()
-	c, back := origintest.New(t, 3), make(chan struct{})
-	var isSilent atomic.Bool
-	var waiting atomic.Int32
-	c.Configs[2].WrapHandler = func(next http.Handler) http.Handler {
-		return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-			if r.URL.Path == "/peer/v1/titles/fetch" && isSilent.Load() {
-				waiting.Add(1)
-				<-back
-			}
-			next.ServeHTTP(w, r)
-		})
-	}
-	answer := sync.OnceFunc(func() { close(back) })
-	defer answer()
-	c.StartAll()
-	film, purged := publish(c, "film", 1), publish(c, "purged", 2)
-	c.AwaitHealed()
-	stopAndLoseEverywhere(t, c, film[0].Data)
-	c.StartAll()
-	for node := range c.Configs {
-		_, err := c.Client(c.Credential(trust.RoleOperator, "test"), node).Chunk(t.Context(), chunkOf(film[0]))
-		require.Error(t, err)
-	}
-	awaitVerdicts(t, c)
-	isSilent.Store(true)
-	require.Eventually(t, func() bool { return waiting.Load() >= 2 }, origintest.Patience, packPause)
-
-	purge(t, c, "purged")
-	isFreed := func() bool { return len(copiesOnDisks(c, purged[0])) == 0 }
-	freed := happens(isFreed)
-	answer()
-	require.Eventually(t, isFreed, origintest.Patience, packPause)
-	known.Bug(t, freed, "a purge frees nothing while the healers wait for a silent node")
 }
 
 // etcd's connections end after 5 s. Those that carry objects have no such limit, since the kernel's would also end a slow disk's.

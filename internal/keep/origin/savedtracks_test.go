@@ -1,13 +1,19 @@
 package origin_test
 
 import (
+	"fmt"
+	"net/http"
 	"os"
 	"path/filepath"
+	"strings"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"velmora.example/roadside.git/internal/api/originapi"
+	"velmora.example/roadside.git/internal/api/trust"
 	"velmora.example/roadside.git/internal/keep/backup"
 	"velmora.example/roadside.git/internal/keep/blob"
 	"velmora.example/roadside.git/internal/keep/origin"
@@ -130,5 +136,49 @@ func stopAndLoseEverywhere(t *testing.T, c *origintest.Cluster, object []byte) {
 	c.Stop(0, 1, 2)
 	for _, config := range c.Configs {
 		flip(t, filepath.Join(config.Dir, "*", "*.pack"), object)
+	}
+}
+
+func TestALostObjectAndASilentNodeHoldUpNoPurge(t *testing.T) {
+	for _, lost := range []string{"chunk", "manifest"} {
+		t.Run(lost, func(t *testing.T) {
+			origintest.InVirtualTime(t, func(t *testing.T) {
+				c := origintest.New(t, 3)
+				var isSilent atomic.Bool
+				c.Configs[2].WrapHandler = func(next http.Handler) http.Handler {
+					return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+						for strings.HasPrefix(r.URL.Path, "/peer/v1/titles/") && isSilent.Load() {
+							time.Sleep(time.Second)
+						}
+						next.ServeHTTP(w, r)
+					})
+				}
+				defer isSilent.Store(false)
+				c.StartAll()
+				film := publish(c, "film", 1)
+				var purged [][]title.Object
+				for i := range 8 {
+					purged = append(purged, publish(c, fmt.Sprint("purged", i), uint64(2+i)))
+				}
+				c.AwaitHealed()
+				if lost == "manifest" {
+					stopAndLoseManifestEverywhere(t, c, "film")
+				} else {
+					stopAndLoseEverywhere(t, c, film[0].Data)
+				}
+				c.StartAll()
+				for node := range c.Configs {
+					_, err := c.Client(c.Credential(trust.RoleOperator, "test"), node).Chunk(t.Context(), chunkOf(film[0]))
+					require.True(t, err != nil || lost == "manifest")
+				}
+				time.Sleep(30 * time.Second)
+				isSilent.Store(true)
+				for i, objects := range purged { // They outlast two calls to the silent node.
+					time.Sleep(17 * time.Second)
+					purge(t, c, fmt.Sprint("purged", i))
+					require.Eventually(t, func() bool { return len(copiesOnDisks(c, objects[0])) == 0 }, 10*time.Second, packPause, "purge %d", i)
+				}
+			})
+		})
 	}
 }

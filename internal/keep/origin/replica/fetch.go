@@ -33,13 +33,16 @@ const silentWait = 200 * time.Millisecond
 // Fetch gets checked objects from the peers, for as long as bytes keep coming. It returns those that
 // it got, with an error if a peer that might have the rest did not answer.
 func (s *Shelf) Fetch(ctx context.Context, hashes []title.Hash) ([]title.Object, error) {
-	return s.fetch(ctx, hashes, patientBytes)
+	return s.fetch(ctx, s.group.Others(), hashes, patientBytes, s.ask)
 }
 
-func (s *Shelf) fetch(ctx context.Context, hashes []title.Hash, enoughBytes int64) ([]title.Object, error) {
+// A sender sends a peer the request for some objects.
+type sender func(context.Context, peer.Peer, []title.Hash) (*http.Response, error)
+
+func (s *Shelf) fetch(ctx context.Context, from []peer.Peer, hashes []title.Hash, enoughBytes int64, ask sender) ([]title.Object, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	unasked := s.group.Others()
+	unasked := slices.Clone(from)
 	rand.Shuffle(len(unasked), func(i, j int) { unasked[i], unasked[j] = unasked[j], unasked[i] })
 	h := &haul{hashes: hashes, got: map[title.Hash]bool{}}
 	ended := make(chan error, len(unasked))
@@ -57,7 +60,7 @@ func (s *Shelf) fetch(ctx context.Context, hashes []title.Hash, enoughBytes int6
 			node := unasked[0]
 			unasked = unasked[1:]
 			asking++
-			go func() { ended <- s.fetchFrom(ctx, node, wanted, h) }()
+			go func() { ended <- fetchFrom(ctx, node, wanted, ask, h) }()
 		}
 		if asking == 0 {
 			return found, errors.Join(failures...)
@@ -75,12 +78,16 @@ func (s *Shelf) fetch(ctx context.Context, hashes []title.Hash, enoughBytes int6
 	}
 }
 
-func (s *Shelf) fetchFrom(ctx context.Context, node peer.Peer, hashes []title.Hash, into *haul) error {
+func (s *Shelf) ask(ctx context.Context, node peer.Peer, hashes []title.Hash) (*http.Response, error) {
 	request, err := wire.CBOR.Marshal(hashes)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	resp, err := s.group.Send(ctx, node, http.MethodPost, s.path+pathFetch, [][]byte{request})
+	return s.group.Send(ctx, node, http.MethodPost, s.path+pathFetch, [][]byte{request})
+}
+
+func fetchFrom(ctx context.Context, node peer.Peer, hashes []title.Hash, ask sender, into *haul) error {
+	resp, err := ask(ctx, node, hashes)
 	if err != nil {
 		return err
 	}

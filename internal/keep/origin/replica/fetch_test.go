@@ -166,3 +166,38 @@ func TestAPeerThatCannotReadIsNotTakenToHaveNoCopy(t *testing.T) {
 	require.Equal(t, http.StatusServiceUnavailable, wire.Status(err))
 	require.ErrorContains(t, err, "the disk does not answer")
 }
+
+// latePeers begin each answer after a delay.
+type latePeers struct {
+	http.RoundTripper
+	delay time.Duration
+}
+
+func (p latePeers) RoundTrip(r *http.Request) (*http.Response, error) {
+	if !pause.For(r.Context(), p.delay) {
+		return nil, r.Context().Err()
+	}
+	return p.RoundTripper.RoundTrip(r)
+}
+
+func TestFetchingAgainWaitsForSlowPeersButNotForSilentOnes(t *testing.T) {
+	objects := blobtest.Objects(1, 1000)
+	for delay, isFetched := range map[time.Duration]bool{10 * time.Second: true, 50 * time.Second: true, time.Hour: false} {
+		synctest.Test(t, func(t *testing.T) {
+			shelf := behindThinLink(t, 1e9, objects)
+			shelf.group.HTTP.Transport = latePeers{shelf.group.HTTP.Transport.(*thinLink).RoundTripper, delay}
+			var found []title.Object
+			for range 50 {
+				began := time.Now()
+				var err error
+				if found, err = shelf.FetchAgain(t.Context(), hashesOf(objects)); len(found) > 0 {
+					break
+				}
+				require.ErrorIs(t, err, ErrSilent)
+				require.LessOrEqual(t, time.Since(began), hedgeWait+againWait)
+				time.Sleep(3 * time.Second)
+			}
+			require.Equal(t, isFetched, len(found) == 1)
+		})
+	}
+}

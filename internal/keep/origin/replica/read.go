@@ -16,7 +16,7 @@ import (
 // OpenElsewhere gives an object's checked bytes from a peer, after OpenHere has failed with localErr. Its error is
 // blob.ErrNotFound only if every node said so.
 func (s *Shelf) OpenElsewhere(ctx context.Context, hash title.Hash, localErr error) (io.ReadSeekCloser, error) {
-	objects, err := s.fetch(ctx, []title.Hash{hash}, urgentBytes)
+	objects, err := s.fetch(ctx, s.group.Others(), []title.Hash{hash}, urgentBytes, s.ask)
 	switch {
 	case len(objects) == 1:
 		return blob.InMemory(objects[0].Data), nil
@@ -79,7 +79,7 @@ func (s *Shelf) Read(ctx context.Context, hash title.Hash) ([]byte, error) {
 	here := peer.Ask([]peer.Peer{s.group.Self}, func(peer.Peer) ([]byte, error) { return blob.ReadAll(s.OpenHere(ctx, hash)) })
 	elsewhere := make(chan []title.Object, 1)
 	hedge := time.AfterFunc(hedgeWait, func() {
-		objects, _ := s.fetch(ctx, []title.Hash{hash}, urgentBytes) // Failing that, this node's own read decides.
+		objects, _ := s.fetch(ctx, s.group.Others(), []title.Hash{hash}, urgentBytes, s.ask) // Failing that, this node's own read decides.
 		if len(objects) > 0 {
 			elsewhere <- objects
 		}

@@ -67,6 +67,7 @@ type Shelf struct {
 	peers   []peer.Peer
 	losses  atomic.Pointer[Losses]
 	backlog map[peer.Peer]*semaphore.Weighted
+	lags    map[peer.Peer]*lag
 	intake  *Intake
 	passes  passes
 	// verdicts has the hashes that were confirmed to be lost.
@@ -84,11 +85,11 @@ func New(name string, store blob.Store, shared bool, group peer.Group, log *slog
 	}
 	s := &Shelf{
 		Store: store, Damaged: make(chan struct{}, 1), path: "/peer/v1/" + name, group: group, shared: shared, peers: peers,
-		backlog: map[peer.Peer]*semaphore.Weighted{}, intake: NewIntake(), checking: make(chan struct{}, 1), log: log,
+		backlog: map[peer.Peer]*semaphore.Weighted{}, lags: map[peer.Peer]*lag{}, intake: NewIntake(), checking: make(chan struct{}, 1), log: log,
 	}
 	s.passes.read = func() error { return s.checkPacks((*blob.Disk).CheckAll) }
 	for _, node := range group.All {
-		s.backlog[node] = semaphore.NewWeighted(backlogBytes)
+		s.backlog[node], s.lags[node] = semaphore.NewWeighted(backlogBytes), new(lag)
 	}
 	return s
 }
