@@ -20,6 +20,19 @@ func DialProbing(ctx context.Context, network, address string) (net.Conn, error)
 	return Dialer(&probingDialer)(ctx, network, address)
 }
 
+// peerSilence is how long another node's machine may acknowledge nothing.
+const peerSilence = 5 * time.Second
+
+// DialPeer is DialProbing for calls between an origin's nodes. Its connections end after 5 s in which the other machine has
+// answered no packet, as behind a firewall that has forgotten them. One that is only slow to read keeps them.
+func DialPeer(ctx context.Context, network, address string) (net.Conn, error) {
+	conn, err := DialProbing(ctx, network, address)
+	if err == nil {
+		giveUpOnceUnheard(conn, peerSilence)
+	}
+	return conn, err
+}
+
 // ProbeAndGiveUpAfter is GiveUpAfter for a connection that may have nothing to send. It is probed every second.
 func ProbeAndGiveUpAfter(conn net.Conn, silence time.Duration) {
 	if tcp, ok := conn.(*net.TCPConn); ok {

@@ -4,7 +4,6 @@ package origin_test
 
 import (
 	"log/slog"
-	"net"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -14,7 +13,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"velmora.example/roadside.git/internal/api/originapi"
-	"velmora.example/roadside.git/internal/api/wire"
 	"velmora.example/roadside.git/internal/base/known"
 	"velmora.example/roadside.git/internal/keep/backup"
 	"velmora.example/roadside.git/internal/keep/blob/blobtest"
@@ -145,26 +143,6 @@ func TestKnownIssueAManifestOnAnAbsentNodeHoldsUpTheCatalogue(t *testing.T) {
 	known.Bug(t, listed, "no title is listed: %v", list())
 	c.Start(2)
 	c.Await(list)
-}
-
-// etcd's connections end after 5 s. Those that carry objects have no such limit, since the kernel's would also end a slow disk's.
-func TestKnownIssueACallBetweenNodesWaitsOnAForgottenConnection(t *testing.T) {
-	t.Parallel()
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	require.NoError(t, err)
-	defer listener.Close()
-	dialled, err := wire.DialProbing(t.Context(), "tcp", listener.Addr().String())
-	require.NoError(t, err)
-	defer dialled.Close()
-	accepted, err := listener.Accept()
-	require.NoError(t, err)
-	defer accepted.Close()
-	caller := forget(t, accepted)
-	require.Positive(t, caller)
-	_, err = dialled.Write([]byte("an object"))
-	require.NoError(t, err)
-	time.Sleep(6 * time.Second)
-	known.Bug(t, !isKept(caller), "a connection is kept whose bytes nobody has acknowledged for 6 s")
 }
 
 func TestKnownIssueARestoreThatIsNotMarkedAsATrialStopsTheRealOrigin(t *testing.T) {

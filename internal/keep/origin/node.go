@@ -100,7 +100,7 @@ func (n *Node) open(ctx context.Context) (err error) {
 		return err
 	}
 	c.Log = c.Log.With("node", name)
-	toPeers := wire.NewTransport(n.credential.OriginTLS(), wire.DialProbing)
+	toPeers := wire.NewTransport(n.credential.OriginTLS(), wire.DialPeer)
 	toPeers.MaxIdleConnsPerHost = idlePerPeer
 	n.keyMatch.Transport = toPeers
 	n.group = peer.NewGroup(c.Peers, max(c.Number, 1), &http.Client{Transport: &n.keyMatch})

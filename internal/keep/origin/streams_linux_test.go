@@ -1,6 +1,7 @@
 package origin_test
 
 import (
+	"io"
 	"net"
 	"net/http"
 	"os"
@@ -162,4 +163,36 @@ func TestANodeGivesUpAMessageOnAConnectionThatAFirewallHasForgotten(t *testing.T
 		conn.(net.Conn).Close()
 	}
 	awaitEnd(t, &messages)
+}
+
+// Without a limit, the one with bytes on their way is kept for a quarter of an hour, and the idle one for 30 s.
+func TestACallBetweenNodesEndsIfItsPacketsGoUnansweredButNotIfItsReaderIsSlow(t *testing.T) {
+	t.Parallel()
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	defer listener.Close()
+	connect := func() (dialled, accepted net.Conn) {
+		dialled, err := wire.DialPeer(t.Context(), "tcp", listener.Addr().String())
+		require.NoError(t, err)
+		accepted, err = listener.Accept()
+		require.NoError(t, err)
+		t.Cleanup(func() { _, _ = dialled.Close(), accepted.Close() })
+		return dialled, accepted
+	}
+	const batchBytes = 32 << 20
+	toSlow, slow := connect()
+	go func() { _, _ = toSlow.Write(make([]byte, batchBytes)) }() // The reader counts them.
+	slowDisk := time.After(10 * time.Second)
+
+	_, idle := connect()
+	toBusy, busy := connect()
+	callers := []int{forget(t, idle), forget(t, busy)}
+	_, err = toBusy.Write([]byte("an object"))
+	require.NoError(t, err)
+	require.Eventually(t, func() bool { return !slices.ContainsFunc(callers, isKept) }, 25*time.Second, 50*time.Millisecond)
+
+	<-slowDisk
+	require.NoError(t, slow.SetReadDeadline(time.Now().Add(origintest.Patience)))
+	_, err = io.CopyN(io.Discard, slow, batchBytes)
+	require.NoError(t, err)
 }
