@@ -72,14 +72,15 @@ func (s *Shelf) TellDamage(err error) {
 	}
 }
 
-// Read gives the whole of an object, from a peer if this node has no good copy. It also asks them if this node's store is slow, since a plan may be waiting.
+// Read gives the whole of an object, from a peer if this node has no good copy. It also asks them if this node's store
+// is slow, or its own link to a shared one, since a plan or the status may be waiting.
 func (s *Shelf) Read(ctx context.Context, hash title.Hash) ([]byte, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	here := peer.Ask([]peer.Peer{s.group.Self}, func(peer.Peer) ([]byte, error) { return blob.ReadAll(s.OpenHere(ctx, hash)) })
 	elsewhere := make(chan []title.Object, 1)
 	hedge := time.AfterFunc(hedgeWait, func() {
-		objects, _ := s.fetch(ctx, s.group.Others(), []title.Hash{hash}, urgentBytes, s.ask) // Failing that, this node's own read decides.
+		objects, _ := s.fetch(ctx, s.detours, []title.Hash{hash}, urgentBytes, s.ask) // Failing that, this node's own read decides.
 		if len(objects) > 0 {
 			elsewhere <- objects
 		}

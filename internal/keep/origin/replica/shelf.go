@@ -64,7 +64,9 @@ type Shelf struct {
 	group  peer.Group
 	shared bool
 	// peers are the other nodes, even where a shared store has left them out of group.
-	peers   []peer.Peer
+	peers []peer.Peer
+	// detours are those that can read what this node is slow to. One that only serves reads through them anyway.
+	detours []peer.Peer
 	losses  atomic.Pointer[Losses]
 	backlog map[peer.Peer]*semaphore.Weighted
 	lags    map[peer.Peer]*lag
@@ -80,11 +82,15 @@ type Shelf struct {
 // New makes a shelf. A shared store is the same on every node, and keeps its own copies.
 func New(name string, store blob.Store, shared bool, group peer.Group, log *slog.Logger) *Shelf {
 	peers := group.Others()
+	var detours []peer.Peer
+	if group.Votes() {
+		detours = peers
+	}
 	if shared {
 		group.All = []peer.Peer{group.Self}
 	}
 	s := &Shelf{
-		Store: store, Damaged: make(chan struct{}, 1), path: "/peer/v1/" + name, group: group, shared: shared, peers: peers,
+		Store: store, Damaged: make(chan struct{}, 1), path: "/peer/v1/" + name, group: group, shared: shared, peers: peers, detours: detours,
 		backlog: map[peer.Peer]*semaphore.Weighted{}, lags: map[peer.Peer]*lag{}, intake: NewIntake(), checking: make(chan struct{}, 1), log: log,
 	}
 	s.passes.read = func() error { return s.checkPacks((*blob.Disk).CheckAll) }
