@@ -34,13 +34,25 @@ On real processes, the nodes are now ready 6 to 7 s after the second fault, and 
 Six socket options for each request that etcd makes, and a probe a second on each idle connection. Messages on a stream, which is the usual way, pay nothing, so it was not timed.
 No format or protocol changes. A node of c202f09c keeps its own dead connections until it is upgraded.
 
-## What is left
+## The nodes' own calls
 
-The nodes' own calls, such as those that carry objects, have other connections. An idle one ends after 30 s, and one with bytes to send when its call gives up, after a minute at most.
-With one node stopped and six publishers at work, one fault held 3 of 18 publishes for 21 to 22 s, and the others for 6 to 9 s. None failed.
-The kernel's limit would also end a call to a node whose disk is slow to take a batch. A fix must read the socket's state, to tell a full buffer from silence, and has not been tried.
-`TestKnownIssueACallBetweenNodesWaitsOnAForgottenConnection` shows the cause.
+Those, such as the ones that carry objects, have other connections. An idle one ended after 30 s, and one with bytes to send when its call gave up, after a minute at most.
+With one node stopped and six publishers at work, one fault held 3 of 18 publishes for 21 to 22 s on real processes.
+
+The kernel's limit also ends a call to a node whose disk is slow to take a batch: with it always set, the test's slow reader is reset. So `wire.DialPeer` reads each socket's state every second,
+and sets the limit only while nothing has been acknowledged for 2 s, and a packet has been sent again or three probes are unanswered. A full buffer does neither, since its machine answers.
+The kernel still does the ending, with its usual error. Closing the connection ourselves would have looked like the caller's own doing. It costs two system calls a second for each connection.
+
+The same fault on nodes in one process, three runs each, side by side. Each of six publishers' slowest publish took:
+
+| | |
+| --- | --- |
+| before | 7.1 to 7.6 s, and 20.1 s for one of the 18 |
+| after | 5.5 to 5.9 s |
+
+A call no longer outlasts a partition of over 5 s. It fails, or is sent again on a new connection, as etcd's are.
 
 ## Test
 
 `TestANodeGivesUpAStreamThatAFirewallHasForgotten` and `TestANodeGivesUpAMessageOnAConnectionThatAFirewallHasForgotten` in internal/keep/origin drop a socket's packets with a filter, which needs no privilege.
+`TestACallBetweenNodesEndsIfItsPacketsGoUnansweredButNotIfItsReaderIsSlow` does so for the nodes' own.
