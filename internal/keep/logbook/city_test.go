@@ -177,7 +177,7 @@ func timeQuestion[Row any](b *testing.B, name string, ask func() (fleetapi.Histo
 	})
 }
 
-// BenchmarkCity asks 90 days of 12,000 sites and 60,000 vehicles each kind of question, and checks the answers. It needs 6 GB of disk.
+// BenchmarkCity asks 90 days of 12,000 sites and 60,000 vehicles each kind of question, and checks the answers. It needs 8 GB of disk.
 func BenchmarkCity(b *testing.B) {
 	v, ctx := openCity(b).voters[0], b.Context()
 	began, evening := timeOf(cityPeriods()[0].From), cityNow.Truncate(day).Add(-40*day+18*time.Hour)
