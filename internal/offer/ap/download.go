@@ -179,7 +179,7 @@ func (l *leg) close() {
 }
 
 // put stores a chunk by try. Room that the scheduler has made for it may be held a little longer,
-// by a pull that is ending or a chunk that is being sent.
+// by a pull that is ending. If it is held by a reader of the evicted chunk, another step evicts more.
 func (d *downloader) put(ctx context.Context, try func() error) error {
 	for giveUp := time.Now().Add(roomWait); ; {
 		err := try()
@@ -189,5 +189,6 @@ func (d *downloader) put(ctx context.Context, try func() error) error {
 		if !errors.Is(err, store.ErrNoRoom) || !d.busy() || time.Now().After(giveUp) || !pause.For(ctx, roomPoll) {
 			return err
 		}
+		d.update(func() {})
 	}
 }

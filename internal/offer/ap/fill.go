@@ -222,7 +222,7 @@ func (fl *filler) settleFill(f holder.Fill) bool {
 	return true
 }
 
-// spareRoom is what placed and incoming copies leave of the quota, or of a disk that is full.
+// spareRoom is what placed and incoming copies leave of the quota, or of a disk that is full. Chunks that are gone count until their space is back.
 // A failing disk has none, so that relays are refused at once.
 func (fl *filler) spareRoom() int64 {
 	if fl.health.diskFault() != nil {
@@ -233,5 +233,5 @@ func (fl *filler) spareRoom() int64 {
 	if time.Now().Before(fl.health.fullUntil) {
 		room = fl.health.fullAt
 	}
-	return room - usage.Copies - usage.Deleted - fl.incoming
+	return room - usage.Copies - usage.Deleted - usage.Lingering - fl.incoming
 }

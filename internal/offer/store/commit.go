@@ -124,7 +124,7 @@ func (s *Store) record(batch []*entry) error {
 	_ = s.unlocked(func() error { return s.writeStamp(ended) })
 	for _, e := range s.deleted[:deleted] {
 		s.usage.Deleted -= int64(e.size)
-		s.release(e)
+		s.disown(e)
 	}
 	s.deleted = slices.Delete(s.deleted, 0, deleted)
 	return nil

@@ -156,6 +156,9 @@ func (r *Reader) Close() {
 	r.Rest()
 	r.store.mu.Lock()
 	defer r.store.mu.Unlock()
+	if r.entry.users == 1 {
+		r.store.usage.Lingering -= int64(r.entry.size)
+	}
 	r.store.release(r.entry)
 }
 

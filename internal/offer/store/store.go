@@ -90,6 +90,8 @@ type Usage struct {
 	Spare  int64
 	// Deleted is copies that are gone, and whose space comes back at the next Commit.
 	Deleted int64
+	// Lingering is chunks that are gone, and whose space comes back when their last reader closes.
+	Lingering int64
 }
 
 // Usage reports the present use of the quota.
@@ -283,7 +285,7 @@ func (s *Store) unlink(e *entry) {
 
 func (s *Store) remove(e *entry) {
 	if e.kind == Spare {
-		s.release(e)
+		s.disown(e)
 	} else {
 		s.deleted = append(s.deleted, e)
 		s.usage.Deleted += int64(e.size)
@@ -308,6 +310,14 @@ func (s *Store) count(e *entry, sign int64) {
 		s.usage.Copies += sign * int64(e.size)
 	case Absent:
 	}
+}
+
+// disown ends the store's own use of an entry.
+func (s *Store) disown(e *entry) {
+	if e.users > 1 {
+		s.usage.Lingering += int64(e.size)
+	}
+	s.release(e)
 }
 
 func (s *Store) release(e *entry) {
