@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"net"
 	"net/http"
 	"net/url"
@@ -70,9 +71,11 @@ func Dial(ctx context.Context, cfg Config) (*Client, error) {
 	c := &Client{config: cfg}
 	c.life, c.end = context.WithCancel(context.WithoutCancel(ctx))
 	c.watch.probe = c.probe
-	c.watch.heardEarly = func(within time.Duration) bool {
-		socket := c.socket.Load()
-		return socket != nil && socket.HeardWithin(within)
+	c.watch.unheard = func() time.Duration {
+		if socket := c.socket.Load(); socket != nil {
+			return socket.QuietOnLanes()
+		}
+		return math.MaxInt64
 	}
 	c.watch.giveUp = func() {
 		c.silent.Store(true)

@@ -23,8 +23,8 @@ const (
 // A watch notices silence. It costs nothing while no call is open, unlike HTTP/2's own pings.
 type watch struct {
 	probe, giveUp func()
-	// heardEarly, unless it is nil, reports that bytes have come within a time which can't be read yet.
-	heardEarly func(time.Duration) bool
+	// unheard, unless it is nil, gives the time since bytes came, though they can't be read yet.
+	unheard func() time.Duration
 
 	mu   sync.Mutex
 	open int
@@ -110,11 +110,13 @@ func (w *watch) check() {
 	if stood := time.Since(w.due); stood > probeAfter && w.heard.Before(w.due) {
 		w.heard = w.heard.Add(stood)
 	}
-	switch quiet := time.Since(w.heard); {
+	quiet := time.Since(w.heard)
+	if quiet >= Patience && w.unheard != nil {
+		quiet = min(quiet, w.unheard())
+		w.heard = time.Now().Add(-quiet)
+	}
+	switch {
 	case w.open == 0:
-	case quiet >= Patience && w.heardEarly != nil && w.heardEarly(Patience):
-		go w.probe()
-		w.checkAfter(probeAfter)
 	case quiet >= Patience:
 		go w.giveUp()
 	case quiet >= probeAfter:

@@ -2,8 +2,6 @@ package link
 
 import (
 	"math"
-	"net"
-	"slices"
 	"syscall"
 	"time"
 )
@@ -84,15 +82,18 @@ func (c *Conn) Quiet() time.Duration {
 	return quiet
 }
 
-// HeardWithin reports whether there are several lanes, and the kernel knows that bytes have come on one within a time. The reader
-// may be waiting for another, on which a loss is being mended.
-func (c *Conn) HeardWithin(d time.Duration) bool {
-	lanes := c.Lanes()
-	return len(lanes) > 1 && slices.ContainsFunc(lanes, func(conn net.Conn) bool {
+// QuietOnLanes is Quiet for a reader that may be waiting for one lane, on which a loss is being mended, while others bring bytes.
+// It is the longest duration if there is only one lane, or the kernel doesn't say.
+func (c *Conn) QuietOnLanes() time.Duration {
+	quiet, lanes := time.Duration(math.MaxInt64), c.Lanes()
+	for _, conn := range lanes {
 		var s socket
 		OnSocket(conn, func(fd int) { s = socketOf(fd) })
-		return s.packet > 0 && s.quiet < d
-	})
+		if len(lanes) > 1 && s.packet > 0 {
+			quiet = min(quiet, s.quiet)
+		}
+	}
+	return quiet
 }
 
 // look needs the lock.
