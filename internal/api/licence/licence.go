@@ -70,6 +70,8 @@ func Read(r *http.Request) (Request, error) {
 	body, err := wire.ReadAll(r.Body, r.ContentLength, MaxBodyBytes)
 	if errors.Is(err, wire.ErrTooLarge) {
 		err = wire.Errorf(http.StatusRequestEntityTooLarge, "a request for a licence has at most %d bytes", MaxBodyBytes)
+	} else if err != nil {
+		err = wire.Unread(err)
 	}
 	return Request{passed(r.Header), body}, err
 }

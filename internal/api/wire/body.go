@@ -50,19 +50,29 @@ func newCBOR() Codec {
 	return Codec{Type: TypeCBOR, Marshal: enc.Marshal, MarshalTo: enc.MarshalToBuffer, Unmarshal: dec.Unmarshal, unmarshalRequest: dec.Unmarshal}
 }
 
-// Read decodes a request's body of at most limit bytes into v. Its errors are a 413 or a 400.
+// Read decodes a request's body of at most limit bytes into v. Its errors are a 400, or those of Unread.
 func (c Codec) Read(r *http.Request, limit int64, v any) error {
 	body, err := ReadAll(r.Body, r.ContentLength, limit)
-	if err == nil {
-		err = c.unmarshalRequest(body, v)
+	if err != nil {
+		return Unread(err)
 	}
-	switch {
-	case errors.Is(err, ErrTooLarge):
-		return Errorf(http.StatusRequestEntityTooLarge, "request: %v", err)
-	case err != nil:
+	err = c.unmarshalRequest(body, v)
+	if err != nil {
 		return Errorf(http.StatusBadRequest, "the request is not the expected %s: %v", c.Type, err)
 	}
 	return nil
+}
+
+// Unread gives the answer to a request whose body could not be read. Unless that is too large, the fault is the link's or the
+// server's. So it is a 503, since no caller repeats what is called malformed.
+func Unread(err error) error {
+	switch {
+	case errors.Is(err, ErrTooLarge):
+		return Errorf(http.StatusRequestEntityTooLarge, "request: %v", err)
+	case Overloaded(err):
+		return err
+	}
+	return Errorf(http.StatusServiceUnavailable, "the request did not arrive whole: %v", err)
 }
 
 // Write answers 200 with v.

@@ -1,6 +1,7 @@
 package wire
 
 import (
+	"errors"
 	"net/http"
 	"net/url"
 	"slices"
@@ -32,8 +33,10 @@ func OnlyParameters(next http.Handler, names ...string) Handler {
 // NoBody refuses a request that has a body, which its sender would take to have been obeyed.
 func NoBody(next Handler) Handler {
 	return func(w http.ResponseWriter, r *http.Request) error {
-		if _, err := ReadAll(r.Body, r.ContentLength, 0); err != nil {
+		if _, err := ReadAll(r.Body, r.ContentLength, 0); errors.Is(err, ErrTooLarge) {
 			return Errorf(http.StatusBadRequest, "this request takes no body")
+		} else if err != nil {
+			return Unread(err)
 		}
 		return next(w, r)
 	}

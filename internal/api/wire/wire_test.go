@@ -9,6 +9,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"testing/iotest"
 
 	"github.com/stretchr/testify/require"
 )
@@ -54,4 +55,17 @@ func TestLimiterForgetsOnlyIdleClients(t *testing.T) {
 	}
 	require.True(t, limiter.Allow("idle"))
 	require.LessOrEqual(t, len(limiter.recent)+len(limiter.older), 2*clientsPerGeneration)
+}
+
+func TestARequestThatBreaksOffIsNotCalledMalformed(t *testing.T) {
+	for name, handler := range map[string]Handler{
+		"with a body": Endpoint(JSON, 20, func(_ *http.Request, word string) (string, error) { return word, nil }),
+		"with none":   NoBody(nil),
+	} {
+		for _, cause := range []error{syscall.ETIMEDOUT, io.ErrUnexpectedEOF, ErrOverloaded} {
+			err := handler(nil, httptest.NewRequest(http.MethodPost, "/", iotest.ErrReader(cause)))
+			require.Equal(t, http.StatusServiceUnavailable, Status(err), "%s: %v", name, cause)
+			require.Equal(t, Overloaded(cause), Overloaded(err))
+		}
+	}
 }

@@ -37,7 +37,7 @@ func (t *term) serveCity(r *http.Request) (json.RawMessage, error) {
 	}
 	packed, err := wire.ReadAll(r.Body, r.ContentLength, fleetapi.MaxCityBytes)
 	if err != nil {
-		return nil, wire.Errorf(http.StatusBadRequest, "the city: %v", err)
+		return nil, wire.Unread(err)
 	}
 	defer t.atWork(r.Context())()
 	return t.once(r, title.Sum(packed), func(ctx context.Context) (any, error) {

@@ -60,9 +60,11 @@ func (in *Intake) Read(w http.ResponseWriter, r *http.Request) (*Batch, error) {
 		data = make([]byte, size)
 	}
 	err := readSteadily(w, r, data)
-	if err == nil {
-		batch.Objects, err = title.DecodeBatch(data)
+	if err != nil {
+		batch.Done()
+		return nil, wire.Unread(err)
 	}
+	batch.Objects, err = title.DecodeBatch(data)
 	if err != nil {
 		batch.Done()
 		return nil, wire.Errorf(http.StatusBadRequest, "can't read the batch: %v", err)

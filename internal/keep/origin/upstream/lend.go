@@ -49,7 +49,7 @@ func (l Lender) Routes(mux *http.ServeMux, guard func(http.Handler) http.Handler
 func readRequest(r *http.Request, request proto.Message) error {
 	body, err := wire.ReadAll(r.Body, r.ContentLength, maxRequestBytes)
 	if err != nil {
-		return err
+		return wire.Unread(err)
 	}
 	return proto.Unmarshal(body, request)
 }
