@@ -1,6 +1,10 @@
 package serve
 
-import "math"
+import (
+	"cmp"
+	"math"
+	"slices"
+)
 
 // A tablet whose relay was withdrawn, or that has put it off for an overdue chunk, often asks for it again. So a pull outlives
 // its last request for a while, and its bytes need not come twice. It is staged meanwhile, and gets none of the link.
@@ -30,7 +34,8 @@ func (s *Scheduler) timeKept(now float64) {
 			continue
 		}
 		p.stagedUntil = min(p.stagedUntil, now+keepSeconds)
-		if another := (&pull{size: p.size}); !p.isKept() || s.roomFor(another) != another {
+		largest := slices.MaxFunc(s.pulls, func(a, b *pull) int { return cmp.Compare(a.size, b.size) })
+		if another := (&pull{size: largest.size}); !p.isKept() || s.roomFor(another) != another {
 			p.stagedUntil = now
 		} else {
 			s.wakeBy(now, p.stagedUntil)

@@ -58,3 +58,13 @@ func TestNoPullIsKeptInTheRoomThatAnotherNeeds(t *testing.T) {
 	r := givenUp(t, size)
 	require.Equal(t, []chunk.ID{id(0)}, r.Step(r.now).Abandoned)
 }
+
+func TestNoPullIsKeptInTheRoomThatALargerOneNeeds(t *testing.T) {
+	const larger = 2 * size
+	r := givenUp(t, larger)
+	require.Empty(t, r.Step(r.now).Abandoned)
+	require.Equal(t, bidding.Admitted, r.Ask(r.now, 2, 2, request(1, 9, 1), larger, false))
+	g := r.Step(r.now)
+	require.Equal(t, []chunk.ID{id(0)}, g.Abandoned)
+	require.Equal(t, id(1), g.Pulls[0].Chunk)
+}
