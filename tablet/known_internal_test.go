@@ -14,11 +14,13 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"velmora.example/roadside.git/internal/base/known"
 	"velmora.example/roadside.git/internal/publish"
+	"velmora.example/roadside.git/tablet/internal/link"
 	"velmora.example/roadside.git/tablet/internal/meter"
 	"velmora.example/roadside.git/tablet/internal/playback"
 )
@@ -176,4 +178,24 @@ func TestKnownIssueASeatThatOneStartCannotReadIsForgotten(t *testing.T) {
 	require.NoError(t, os.WriteFile(records[0], whole, 0o600))
 	b.restart()
 	known.Bug(t, strings.Contains(p.get("/bookmarks"), "film"), "its bookmarks are gone, though its file can be read again")
+}
+
+// The tablet can't tell a manifest that has stopped for good from one that pauses while a link is joined again.
+func TestKnownIssueAnOpeningOutlastsItsLimitIfItsManifestStopsHalfWay(t *testing.T) {
+	inVirtualTime(t, func(t *testing.T) {
+		w := newWorld(t)
+		w.film(50, 4)
+		var hasBegun atomic.Bool
+		r := w.rider().goTo(w.ap(&fakeAP{blob: func(rw http.ResponseWriter, r *http.Request) {
+			if !hasBegun.Swap(true) {
+				w.blob(pausing{rw, r}, r)
+			}
+			<-r.Context().Done()
+		}}))
+		began := time.Now()
+		status := w.call(http.MethodGet, r.address()+TitlePath("film"), "").StatusCode
+		require.Equal(t, http.StatusServiceUnavailable, status)
+		waited := time.Since(began)
+		known.Bug(t, waited < link.OpenTimeout+time.Second, "the player is answered after %v, though the manifest stopped at once", waited.Round(time.Second))
+	})
 }
