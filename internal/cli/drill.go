@@ -94,7 +94,12 @@ func (f *drillFlags) run(ctx context.Context, dir string, out io.Writer) (err er
 		return err
 	}
 	if f.Namespaces = f.Faults || f.unscaled || f.KernelBackhaul > 0; f.Namespaces {
-		if err := netns.Enter(); err != nil {
+		if f.unscaled && len(f.Machines.Hosts) > 0 {
+			f.Links.Trunk, err = f.Machines.EnterWithTrunk()
+		} else {
+			err = netns.Enter()
+		}
+		if err != nil {
 			return err
 		}
 	}

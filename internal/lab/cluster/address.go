@@ -3,6 +3,7 @@ package cluster
 import (
 	"context"
 	"errors"
+	"fmt"
 	"net"
 	"os"
 	"slices"
@@ -10,6 +11,8 @@ import (
 	"syscall"
 
 	"velmora.example/roadside.git/internal/api/originapi"
+	"velmora.example/roadside.git/internal/lab/delayline"
+	"velmora.example/roadside.git/internal/lab/netns"
 )
 
 // Machines spreads a cluster over several machines, each of which starts its own part with the same
@@ -29,13 +32,38 @@ type Machines struct {
 	Rejoin bool
 }
 
+// EnterWithTrunk is netns.Enter for a part of a cluster of shipped programs. Its packets for the other parts go by the
+// trunk, whose UDP port is FirstPort for the first part, and follows it for the others.
+func (m Machines) EnterWithTrunk() (*delayline.Trunk, error) {
+	if err := m.CheckThis(); err != nil {
+		return nil, err
+	}
+	var peers []string
+	for i, host := range m.Hosts {
+		peers = append(peers, net.JoinHostPort(host, strconv.Itoa(m.FirstPort+i)))
+	}
+	socket, addresses, err := netns.EnterWithSocket(peers, m.This)
+	if err != nil {
+		return nil, err
+	}
+	return delayline.NewTrunk(socket, addresses)
+}
+
+// CheckThis fails unless This is one of the Hosts.
+func (m Machines) CheckThis() error {
+	if m.This < 0 || m.This >= len(m.Hosts) {
+		return fmt.Errorf("there is no machine %d: they count from 0 to %d", m.This, len(m.Hosts)-1)
+	}
+	return nil
+}
+
 // place gives the cluster's nth node its machine, its address and its disk.
 func (c *Cluster) place(ctx context.Context, n *Node, nth int) (err error) {
 	switch {
+	case c.shipped():
+		return c.placeShipped(ctx, n, c.machineOf(n, nth))
 	case len(c.config.Machines.Hosts) > 0:
 		c.deal(n, nth)
-	case c.shipped():
-		return c.placeShipped(ctx, n)
 	case c.network != nil:
 		if n.host, err = c.network.AddHost(ctx); err != nil {
 			return err
@@ -61,17 +89,36 @@ func (c *Config) APHosts() []string {
 	return m.Hosts[m.Drivers:]
 }
 
-// deal gives the cluster's nth node the machine whose turn it is, and the next port there.
+// turnOf gives the hosts among which the cluster's nth node is dealt out, and its place among the nodes that they get.
+func (c *Cluster) turnOf(n *Node, nth int) (hosts []string, place int) {
+	m := c.config.Machines
+	if m.OriginsApart && n.role == roleAP {
+		return c.config.APHosts(), n.index
+	}
+	return m.Hosts[m.Drivers:], nth
+}
+
+// machineOf gives the machine whose turn it is for the cluster's nth node, or for a tablet.
+func (c *Cluster) machineOf(n *Node, nth int) int {
+	m := c.config.Machines
+	switch {
+	case len(m.Hosts) == 0:
+		return 0
+	case n.role == roleTablet:
+		return n.index % m.Drivers
+	}
+	hosts, place := c.turnOf(n, nth)
+	return len(m.Hosts) - len(hosts) + place%len(hosts)
+}
+
+// deal gives the cluster's nth node its machine, and the next port there.
 func (c *Cluster) deal(n *Node, nth int) {
 	m := c.config.Machines
-	hosts := m.Hosts[m.Drivers:]
-	if m.OriginsApart && n.role == roleAP {
-		hosts, nth = c.config.APHosts(), n.index
-	}
+	n.Local = c.machineOf(n, nth) == m.This
+	hosts, nth := c.turnOf(n, nth)
 	round, turn := nth/len(hosts), nth%len(hosts)
 	host := hosts[turn]
 	port := strconv.Itoa(m.FirstPort + round*count(hosts, host) + count(hosts[:turn], host))
-	n.Local = len(m.Hosts)-len(hosts)+turn == m.This
 	n.Address, n.listen = net.JoinHostPort(host, port), ":"+port
 }
 

@@ -127,7 +127,7 @@ func (c *Cluster) start(ctx context.Context) (err error) {
 		}
 	}
 	if c.shipped() {
-		if c.links, err = newLinks(ctx, c.config.Links, c.config.City); err != nil {
+		if c.links, err = newLinks(ctx, c.config.Links, c.config.City, c.config.Machines); err != nil {
 			return err
 		}
 	}
@@ -239,7 +239,7 @@ func (c *Cluster) Close() error {
 	nodes := slices.Concat(c.Tablets, c.APs, c.Servers, c.Origins)
 	err := errors.Join(each(nodes, (*Node).Kill), each(nodes, (*Node).removeDisk), os.RemoveAll(c.depot()))
 	if c.links != nil {
-		err = errors.Join(err, each(nodes, func(n *Node) error { return n.Plugs.close() }), c.links.hub.Close())
+		err = errors.Join(err, each(nodes, func(n *Node) error { return n.Plugs.close() }), c.links.close())
 	}
 	for _, port := range c.reserved {
 		err = errors.Join(err, port.Release())

@@ -39,6 +39,8 @@ type LinkConfig struct {
 	CongestionControl string
 	// Seed fixes which backhauls lose packets, and how round trips wander.
 	Seed draw.Seed
+	// Trunk leads to the cluster's other machines, if it has any.
+	Trunk *delayline.Trunk
 }
 
 // links is the network of a cluster of shipped programs. All their packets to each other pass through this process.
@@ -51,19 +53,39 @@ type links struct {
 	losses []float64 // by access point
 }
 
-func newLinks(ctx context.Context, config LinkConfig, city *scenario.City) (*links, error) {
+func newLinks(ctx context.Context, config LinkConfig, city *scenario.City, machines Machines) (*links, error) {
 	l := &links{LinkConfig: config, city: city, losses: config.backhaulLosses(len(city.APs), config.Seed)}
 	l.CongestionControl, l.internet.Seed = cmp.Or(l.CongestionControl, "cubic"), config.Seed
 	if !anAlgorithm.MatchString(l.CongestionControl) {
 		return nil, fmt.Errorf("%q is not the name of a congestion control", l.CongestionControl)
 	}
-	l.hub = l.internet.AddPort(netns.Hub, false)
+	l.hub = l.internet.AddPort(hubOf(machines.This), false)
+	if l.Trunk != nil {
+		l.internet.Extend(l.Trunk)
+	}
+	for machine := range machines.Hosts {
+		if machine != machines.This {
+			l.internet.AddFarPort(hubOf(machine), false, machine)
+		}
+	}
 	var hub *netns.Host
-	err := hub.Attach(ctx, l.wire(netns.Hub), l.hub.Open)
+	err := hub.Attach(ctx, l.wire(hubOf(machines.This)), l.hub.Open)
 	if err != nil {
-		return nil, errors.Join(fmt.Errorf("make a link with the congestion control %s: %w", l.CongestionControl, err), l.hub.Close())
+		return nil, errors.Join(fmt.Errorf("make a link with the congestion control %s: %w", l.CongestionControl, err), l.close())
 	}
 	return l, nil
+}
+
+// hubOf gives the address at which a machine's own process is on the links.
+func hubOf(machine int) netip.Addr {
+	return netip.AddrFrom4([4]byte{10, 199, byte(machine >> 8), byte(machine)})
+}
+
+func (l *links) close() error {
+	if l.Trunk == nil {
+		return l.hub.Close()
+	}
+	return errors.Join(l.hub.Close(), l.Trunk.Close())
 }
 
 func (l *links) wire(address netip.Addr) netns.Device {
@@ -83,12 +105,11 @@ type Plugs struct {
 
 // plugIn gives a host the links of its role.
 func (l *links) plugIn(ctx context.Context, host *netns.Host, role role, index int) (*Plugs, error) {
-	behindNAT := role == roleTablet || role == roleAP && l.city.APs[index].Unreachable
-	p := &Plugs{Port: l.internet.AddPort(host.IP, behindNAT), host: host}
+	p := &Plugs{Port: l.internet.AddPort(host.IP, l.behindNAT(role, index)), host: host}
 	p.devices = map[*delayline.Jack]netns.Device{&p.Port.Jack: l.wire(host.IP)}
 	ip := host.IP.As4()
 	radio := netns.Device{
-		Name: wifi, Address: gateway, Hardware: append(net.HardwareAddr{2, 0}, ip[:]...),
+		Name: wifi, Address: gateway, Hardware: hardwareOf(host.IP),
 		Reaches: wifiNetwork, Frames: airFrames, CongestionControl: l.CongestionControl,
 	}
 	switch role {
@@ -107,6 +128,27 @@ func (l *links) plugIn(ctx context.Context, host *netns.Host, role role, index i
 	default:
 	}
 	return p, p.attach(ctx)
+}
+
+// plugInFar gives this machine's ends of the links of a host on another.
+func (l *links) plugInFar(address netip.Addr, role role, index, machine int) *Plugs {
+	p := &Plugs{Port: l.internet.AddFarPort(address, l.behindNAT(role, index), machine)}
+	switch role {
+	case roleAP:
+		p.Mast = l.internet.AddFarMast(machine)
+	case roleTablet:
+		p.Station = l.internet.AddFarStation(hardwareOf(address), machine)
+	default:
+	}
+	return p
+}
+
+func (l *links) behindNAT(role role, index int) bool {
+	return role == roleTablet || role == roleAP && l.city.APs[index].Unreachable
+}
+
+func hardwareOf(address netip.Addr) net.HardwareAddr {
+	return append(net.HardwareAddr{2, 0}, address.AsSlice()...)
 }
 
 // setBackhaul gives an access point its loss, and a rate in bytes a second.

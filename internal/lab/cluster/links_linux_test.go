@@ -30,7 +30,7 @@ func newBed(t *testing.T, config LinkConfig) *bed {
 	require.NoError(t, err)
 	city := &scenario.City{Physics: scenario.Reference(), APs: []scenario.AP{{OwnUplink: true, UplinkMbps: 2}, {Unreachable: true}, {Unreachable: true}}}
 	b := &bed{}
-	b.links, err = newLinks(t.Context(), config, city)
+	b.links, err = newLinks(t.Context(), config, city, Machines{})
 	require.NoError(t, err)
 	add := func(r role, index int) *Plugs {
 		host, err := network.AddUnwiredHost(t.Context())

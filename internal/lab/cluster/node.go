@@ -44,7 +44,7 @@ func (n *Node) PowerOn() error {
 		return err
 	}
 	if n.Dark() {
-		if n.Plugs != nil {
+		if n.Plugs != nil && n.Local {
 			if err := n.Plugs.reboot(context.Background()); err != nil {
 				return err
 			}

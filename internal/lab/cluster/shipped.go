@@ -17,13 +17,14 @@ import (
 	"velmora.example/roadside.git/internal/api/originapi"
 	"velmora.example/roadside.git/internal/api/trust"
 	"velmora.example/roadside.git/internal/lab/netns"
+	"velmora.example/roadside.git/internal/lab/trace"
 )
 
 // stopWithin is how long a program gets to end by itself. A busy machine deletes a tablet's chunks in a few seconds.
 const stopWithin = 30 * time.Second
 
 // programs are the shipped ones, which a cluster with Config.Programs runs as an operator would.
-var programs = map[role]string{roleOrigin: "roadside", roleAP: "roadside-ap", roleTablet: "roadside-tablet"}
+var programs = map[role]string{roleOrigin: "roadside", roleServer: "roadside", roleAP: "roadside-ap", roleTablet: "roadside-tablet"}
 
 func (c *Cluster) shipped() bool { return c.config.Programs != "" }
 
@@ -60,7 +61,12 @@ func (c *Cluster) AddTablets(ctx context.Context, count int) (err error) {
 func (c *Cluster) tabletPhysics() string { return c.path("tablets.json") }
 
 // placeShipped gives a node its namespace and its links. A tablet also has a wire to this process, which is its player.
-func (c *Cluster) placeShipped(ctx context.Context, n *Node) (err error) {
+func (c *Cluster) placeShipped(ctx context.Context, n *Node, machine int) (err error) {
+	if n.Local = machine == c.config.Machines.This; !n.Local {
+		address := c.network.SkipAddress()
+		n.Address, n.Plugs = net.JoinHostPort(address.String(), originapi.DefaultPort), c.links.plugInFar(address, n.role, n.index, machine)
+		return nil
+	}
 	add := c.network.AddUnwiredHost
 	if n.role == roleTablet {
 		add = c.network.AddHost
@@ -68,18 +74,22 @@ func (c *Cluster) placeShipped(ctx context.Context, n *Node) (err error) {
 	if n.host, err = add(ctx); err != nil {
 		return err
 	}
-	n.Local, n.Address = true, net.JoinHostPort(n.host.IP.String(), originapi.DefaultPort)
+	n.Address = net.JoinHostPort(n.host.IP.String(), originapi.DefaultPort)
 	n.listen = n.Address
 	n.Plugs, err = c.links.plugIn(ctx, n.host, n.role, n.index)
 	return err
 }
 
-// Lag gives the packets that emulated links have carried since the last call, and how many of them this machine delivered late.
-func (c *Cluster) Lag() (packets, late int64) {
+// Lag counts the packets that emulated links have carried since the last call, and those that other machines sent for them.
+func (c *Cluster) Lag() (lag trace.Lag) {
 	if c.links == nil {
-		return 0, 0
+		return lag
 	}
-	return c.links.internet.Lag()
+	lag.Packets, lag.LatePackets = c.links.internet.Lag()
+	if c.links.Trunk != nil {
+		lag.TrunkPackets, lag.TrunkLate, lag.TrunkLost = c.links.Trunk.Lag()
+	}
+	return lag
 }
 
 // Activity is the file in which a shipped access point or tablet logs its transfers.
@@ -110,9 +120,13 @@ func (n *Node) shippedCommand() []string {
 	// The links and the players come first, since they are the world that the programs are tried in.
 	argv := []string{"nice", "-n", "5", c.program(n.role)}
 	switch n.role {
-	case roleOrigin:
-		argv = append(argv, "origin", "--data", s.Dir, "--keys", s.Credential, "--listen", s.Listen,
-			"--peers", origins, "--node", strconv.Itoa(s.Index+1))
+	case roleOrigin, roleServer:
+		argv = append(argv, "origin", "--data", s.Dir, "--keys", s.Credential, "--listen", s.Listen, "--peers", origins)
+		if n.role == roleServer {
+			argv = append(argv, "--serve-only", s.Address)
+		} else {
+			argv = append(argv, "--node", strconv.Itoa(s.Index+1))
+		}
 		if s.Lease > 0 {
 			argv = append(argv, "--longest-lease", s.Lease.String())
 		}

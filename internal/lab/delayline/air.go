@@ -15,6 +15,8 @@ type Mast struct {
 	Jack
 	channel *channel
 	joined  sync.Map // *association by hardware address
+	// farFor is nil, unless it is on another machine. It then gives what takes a station's packets there.
+	farFor func(*Station) func(*packet)
 }
 
 // A Station is a Wi-Fi client. Its carrier stays up, whichever mast it has joined, or none.
@@ -31,6 +33,7 @@ type hardwareAddress [6]byte
 type association struct {
 	mast     *Mast
 	up, down *way
+	send     func(*packet)
 }
 
 // AddMast makes a radio, whose lateness counts with the Internet's.
@@ -42,6 +45,12 @@ func (n *Internet) AddMast() *Mast {
 
 // AddStation makes a client, whose device must be given the address. It has joined no mast.
 func (n *Internet) AddStation(address net.HardwareAddr) *Station {
+	s := n.newStation(address)
+	n.stations.Store(s.address, s)
+	return s
+}
+
+func (n *Internet) newStation(address net.HardwareAddr) *Station {
 	s := &Station{address: hardwareAddress(address), seed: n.Seed.For(address.String())}
 	s.ethernet, s.bunches, s.take = true, true, s.transmit
 	return s
@@ -73,7 +82,7 @@ func (s *Station) transmit(p *packet) {
 		p.release()
 		return
 	}
-	a.mast.channel.send(a.up, p)
+	a.send(p)
 }
 
 // Join moves the station to a mast, under the conditions of what it sends and receives. Neither host is told.
@@ -81,7 +90,10 @@ func (s *Station) Join(m *Mast, up, down Conditions) {
 	s.Leave()
 	a := &association{mast: m}
 	a.up, a.down = newWays(s.seed, up, m.write, s.write)
-	a.down.Conditions = down
+	a.down.Conditions, a.send = down, func(p *packet) { m.channel.send(a.up, p) }
+	if m.farFor != nil {
+		a.send = m.farFor(s)
+	}
 	m.channel.change(func(time.Duration) { m.channel.ways = append(m.channel.ways, a.up, a.down) })
 	m.joined.Store(s.address, a)
 	s.current.Store(a)

@@ -2,7 +2,7 @@
 // rate, a queue, a round trip that may wander, and random loss.
 //
 // A Line is one such link, for tests. An Internet joins hosts' backhauls and cellular links, and Masts and Stations are
-// their Wi-Fi. All need Linux, and the right to open /dev/net/tun.
+// their Wi-Fi. A Trunk spreads an Internet over several machines. All need Linux, and the right to open /dev/net/tun.
 package delayline
 
 import (

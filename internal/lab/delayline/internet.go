@@ -15,8 +15,9 @@ type Internet struct {
 	// Seed fixes how round trips wander.
 	Seed draw.Seed
 
-	ports sync.Map // by address
-	lag   lag
+	ports, stations sync.Map // by address
+	lag             lag
+	trunk           *Trunk
 }
 
 // Lag gives the packets that have crossed a link since the last call, radios included, and how many
@@ -36,6 +37,12 @@ type Port struct {
 // AddPort adds a host. Behind NAT it keeps its address, but hears only from the addresses and ports that
 // it has sent to, and never from another host behind NAT.
 func (n *Internet) AddPort(address netip.Addr, behindNAT bool) *Port {
+	p := n.newPort(address, behindNAT)
+	n.ports.Store(address, p)
+	return p
+}
+
+func (n *Internet) newPort(address netip.Addr, behindNAT bool) *Port {
 	p := &Port{internet: n}
 	if behindNAT {
 		p.dialled = new(sync.Map)
@@ -43,7 +50,6 @@ func (n *Internet) AddPort(address netip.Addr, behindNAT bool) *Port {
 	p.up, p.down = newWays(n.Seed.For(address.String()), ideal, p.route, p.receive)
 	p.channel = newChannel(&n.lag, p.up, p.down)
 	p.bunches, p.take = true, func(sent *packet) { p.channel.send(p.up, sent) }
-	n.ports.Store(address, p)
 	return p
 }
 
@@ -53,19 +59,27 @@ func (p *Port) Set(up, down Conditions) {
 }
 
 func (p *Port) route(sent *packet) {
-	var to *Port
-	if sent.isIPv4() {
-		found, _ := p.internet.ports.Load(sent.address(destinationAt))
-		to, _ = found.(*Port)
-	}
-	if to == nil || p.dialled != nil && to.dialled != nil {
-		sent.release()
-		return
-	}
-	if p.dialled != nil {
+	if p.dialled != nil && sent.isIPv4() {
 		p.dialled.LoadOrStore(flowOf(sent, true), nil)
 	}
-	to.channel.send(to.down, sent)
+	p.internet.forward(sent, p.dialled != nil)
+}
+
+// forward takes a packet that has crossed its sender's link to its receiver's.
+func (n *Internet) forward(sent *packet, fromBehindNAT bool) {
+	var to *Port
+	if sent.isIPv4() {
+		found, _ := n.ports.Load(sent.address(destinationAt))
+		to, _ = found.(*Port)
+	}
+	switch {
+	case to == nil || fromBehindNAT && to.dialled != nil:
+		sent.release()
+	case to.far != nil:
+		to.far(sent)
+	default:
+		to.channel.send(to.down, sent)
+	}
 }
 
 func (p *Port) receive(got *packet) {

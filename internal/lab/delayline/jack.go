@@ -11,6 +11,8 @@ type Jack struct {
 	ethernet, bunches bool
 	// take is given each packet that the host sends.
 	take func(*packet)
+	// far is nil, unless the host is on another machine. It then takes each packet that is for the host.
+	far func(*packet)
 
 	device atomic.Pointer[os.File]
 	muted  atomic.Bool
@@ -61,6 +63,10 @@ func (j *Jack) read(device *os.File) {
 
 // write gives the host a packet.
 func (j *Jack) write(p *packet) {
+	if j.far != nil {
+		j.far(p)
+		return
+	}
 	if device := j.device.Load(); device != nil && !j.muted.Load() {
 		_, _ = device.Write(p.data) // The device is closed or down, and has lost a packet.
 	}

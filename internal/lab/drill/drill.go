@@ -100,8 +100,8 @@ func (o *Options) check() error {
 	if err := errors.Join(o.checkRendition(), o.checkStreet(), o.checkBrowsers()); err != nil {
 		return err
 	}
-	if o.Servers < 0 || o.Servers > 0 && o.Namespaces {
-		return errors.New("--servers must be 0 or more, and only 0 with network namespaces")
+	if o.Servers < 0 || o.Servers > 0 && o.Namespaces && o.Street == nil {
+		return errors.New("--servers must be 0 or more, and only 0 with --faults or --kernel-backhaul")
 	}
 	m := o.Machines
 	switch {
@@ -110,12 +110,12 @@ func (o *Options) check() error {
 		return errors.New("a drill on several machines needs at least one for vehicles and one for nodes")
 	case m.OriginsApart && m.Drivers+o.Origins+o.Servers >= len(m.Hosts):
 		return fmt.Errorf("%d machines for vehicles and %d for origin nodes leave none for access points", m.Drivers, o.Origins+o.Servers)
-	case m.This < 0 || m.This >= len(m.Hosts):
-		return fmt.Errorf("there is no machine %d: they count from 0 to %d", m.This, len(m.Hosts)-1)
+	case m.CheckThis() != nil:
+		return m.CheckThis()
 	case m.Rejoin && (m.This < m.Drivers || slices.ContainsFunc(o.Live.Events, hitsNode)):
 		return errors.New("only a machine with nodes can rejoin, and only in a scenario whose events are all republish or release")
-	case o.Namespaces:
-		return errors.New("a drill on several machines can't use network namespaces")
+	case o.Namespaces && (o.Street == nil || m.Rejoin):
+		return errors.New("a drill on several machines can't use network namespaces, unless it is unscaled and no machine rejoins")
 	case o.Keys == "" || o.StartAt.IsZero():
 		return errors.New("the machines of a drill must all be given the same keys and the same time to start at")
 	}
@@ -188,6 +188,9 @@ func (d *Drill) startOwnAPs(ctx context.Context) error {
 	if !slices.ContainsFunc(d.Cluster.APs, func(n *cluster.Node) bool { return n.Local }) {
 		return nil
 	}
+	if d.options.Street != nil { // Shipped ones use no depot.
+		return d.Cluster.StartAPs()
+	}
 	err := d.catalogue.forEach(ctx, d.catalogue.deposit, scenario.StatusLive, scenario.StatusRetiring)
 	if err != nil {
 		return err
@@ -245,7 +248,7 @@ func (d *Drill) Run(ctx context.Context) error {
 			d.traceUsage(playing)
 			return nil
 		})
-		if d.drives() {
+		if d.drives() || d.options.Street != nil {
 			group.Go(func() error { return d.drive(playing) })
 		}
 		if d.options.Faults {

@@ -17,7 +17,10 @@ const mostAPs = 2000
 // checkFit refuses a scenario that this machine has no room for, before anything is written.
 func (o *Options) checkFit() error {
 	m, city := o.Machines, o.City
-	if m.Rejoin || len(m.Hosts) > 0 && m.This < m.Drivers {
+	switch driver := len(m.Hosts) > 0 && m.This < m.Drivers; {
+	case driver && o.Street != nil:
+		return checkRoom(o.Dir, uint64(o.spoolBytes())/uint64(m.Drivers))
+	case driver || m.Rejoin:
 		return nil
 	}
 	machines := 1
@@ -40,9 +43,12 @@ func (o *Options) checkFit() error {
 	need := map[string]float64{}
 	nodes := cmp.Or(o.Disks, o.Dir)
 	need[nodes] = catalogue*float64(originsHere) + disks/float64(machines)
+	if m.OriginsApart && m.This >= len(m.Hosts)-machines {
+		need[nodes] = disks / float64(machines)
+	}
 	if o.Street == nil {
 		need[nodes] += catalogue // the depot
-	} else {
+	} else if len(m.Hosts) == 0 {
 		need[o.Dir] += o.spoolBytes()
 	}
 	for dir, bytes := range need {

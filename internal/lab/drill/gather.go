@@ -43,14 +43,17 @@ func (d *Drill) recordFiles() ([]string, error) {
 		for _, name := range d.recordNames(part) {
 			files = append(files, name+cluster.HistoryExtension, name+anyTrace)
 		}
+		if d.options.Street != nil {
+			files = append(files, StreetRecord(part)+anyTrace)
+		}
 	}
-	for _, n := range slices.Concat(d.Cluster.Origins, d.Cluster.APs) {
+	for _, n := range slices.Concat(d.Cluster.Origins, d.Cluster.APs, d.Cluster.Tablets) {
 		if !n.Local {
 			files = append(files, n.Name+cluster.HistoryExtension)
 		}
 	}
 	for _, n := range d.Cluster.APs {
-		if !n.Local {
+		if !n.Local && d.options.Street == nil {
 			files = append(files, n.Name+anyTrace)
 		}
 	}

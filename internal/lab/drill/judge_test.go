@@ -93,7 +93,7 @@ func TestAViolationSaysWhetherAMachineWasStarved(t *testing.T) {
 	slog.SetDefault(slog.New(slog.NewTextHandler(&printed, nil)))
 	wait := func(at float64) history.Event { return history.Event{At: at, Kind: history.FellBack, Took: 2} }
 	result := judgeRequests(t, []trace.Entry{
-		{Machine: &trace.Machine{Index: 1, StealS: 3, Packets: 200, LatePackets: 50}},
+		{Machine: &trace.Machine{Index: 1, StealS: 3, Lag: trace.Lag{Packets: 200, LatePackets: 50}}},
 		{Stall: &trace.Stall{Machine: 1, From: 1003e6, To: 1004.5e6}},
 	}, wait(2), wait(5), wait(9))
 	require.Equal(t, 3, result.Violations, "they all count")

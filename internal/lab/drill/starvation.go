@@ -38,7 +38,7 @@ func (d *Drill) watchMachine(ctx context.Context) (stop func()) {
 		machine.StealS = watchStalls(ctx, readSteal, func(from, to time.Time) {
 			d.trace.Add(trace.Entry{Stall: &trace.Stall{Machine: machine.Index, From: trace.At(from), To: trace.At(to)}})
 		})
-		machine.Packets, machine.LatePackets = d.Cluster.Lag()
+		machine.Lag = d.Cluster.Lag()
 		d.trace.Add(trace.Entry{Machine: &machine})
 	})
 	return func() {
@@ -90,6 +90,9 @@ type Timekeeping struct {
 	// Packets crossed an unscaled drill's links, and LatePacketShare of them were held up by the machine.
 	Packets         int64   `json:"packets,omitzero"`
 	LatePacketShare float64 `json:"late_packet_share,omitzero"`
+	// These are the shares of its packets between machines that the real network delayed, and that it lost.
+	TrunkLateShare float64 `json:"trunk_late_share,omitzero"`
+	TrunkLostShare float64 `json:"trunk_lost_share,omitzero"`
 }
 
 // MachineTime is what one machine was starved of.
@@ -137,11 +140,13 @@ func (s *starvation) describe(seconds map[int]float64) string {
 
 func (s *starvation) report(t *Timekeeping) {
 	steal, starved := map[int]float64{}, map[int]float64{}
-	var late int64
+	var late, trunked, trunkLate, trunkLost int64
 	for _, m := range s.machines {
 		steal[m.Index] += m.StealS
 		t.Packets, late = t.Packets+m.Packets, late+m.LatePackets
+		trunked, trunkLate, trunkLost = trunked+m.TrunkPackets, trunkLate+m.TrunkLate, trunkLost+m.TrunkLost
 	}
+	t.TrunkLateShare, t.TrunkLostShare = float64(trunkLate)/float64(max(trunked, 1)), float64(trunkLost)/float64(max(trunked, 1))
 	for _, stall := range s.stalls {
 		starved[stall.Machine] += stall.To.Since(stall.From)
 	}

@@ -3,6 +3,7 @@ package drill
 import (
 	"context"
 	"errors"
+	"strconv"
 	"sync"
 
 	"velmora.example/roadside.git/internal/sim/score"
@@ -12,9 +13,9 @@ import (
 
 // A Street runs a drill's vehicles outside its process, as package field does.
 type Street interface {
-	// SetUp is called when the first placement is active, before time 0.
+	// SetUp is called before time 0, in every part of the drill. In the first, the first placement is active by then.
 	SetUp(context.Context, *Drill) error
-	// Drive calls Ride for each vehicle, and returns when all have ended.
+	// Drive calls Ride for each of this part's vehicles, and returns at the end of the scored window.
 	Drive(context.Context) error
 	// Close is called when all processes have ended. It completes the records.
 	Close() error
@@ -47,6 +48,12 @@ func (d *Drill) Ride(ctx context.Context, vehicle int32, open Opener) {
 	seats.Wait()
 	d.SleepUntil(ctx, d.options.City.ScoreToS)
 }
+
+// StreetRecord names the trace that a Street writes for a part of the drill.
+func StreetRecord(part int) string { return "street" + strconv.Itoa(part) }
+
+// Part gives which of the drill's machines this is.
+func (d *Drill) Part() int { return d.options.Machines.This }
 
 // KindOf gives the kind of row that a tablet's transfer makes.
 func KindOf(source tablet.Source) score.Kind { return kinds[source] }

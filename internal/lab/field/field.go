@@ -50,7 +50,7 @@ func (s *Street) SetUp(ctx context.Context, d *drill.Drill) error {
 	if err := d.Cluster.AddTablets(ctx, len(s.live.Vehicles)); err != nil {
 		return err
 	}
-	for i, n := range d.Cluster.Tablets {
+	for i, n := range s.ownTablets {
 		var first scenario.Contact
 		if contacts := s.live.Vehicles[i].Contacts; len(contacts) > 0 {
 			first = contacts[0]
@@ -62,12 +62,21 @@ func (s *Street) SetUp(ctx context.Context, d *drill.Drill) error {
 	}
 	ctx, cancel := context.WithTimeout(ctx, startWithin)
 	defer cancel()
-	for i, n := range d.Cluster.Tablets {
+	for i, n := range s.ownTablets {
 		if err := setRoute(ctx, n.Address, &s.live.Vehicles[i]); err != nil {
 			return fmt.Errorf("give %s its route: %w. Its log ends:\n%s", n.Name, err, n.LogTail())
 		}
 	}
 	return nil
+}
+
+// ownTablets yields those on this machine, by vehicle.
+func (s *Street) ownTablets(yield func(int, *cluster.Node) bool) {
+	for i, n := range s.drill.Cluster.Tablets {
+		if n.Local && !yield(i, n) {
+			return
+		}
+	}
 }
 
 // Drive implements drill.Street.
@@ -81,13 +90,14 @@ func (s *Street) Drive(ctx context.Context) error {
 	}
 
 	var rides errgroup.Group
-	for i, n := range s.drill.Cluster.Tablets {
+	for i, n := range s.ownTablets {
 		rides.Go(func() error {
 			s.drill.Ride(ctx, int32(i), s.opener(n.Address))
 			return n.Stop()
 		})
 	}
 	err := rides.Wait()
+	s.drill.SleepUntil(ctx, s.city.ScoreToS) // Other machines' vehicles use this one's radios.
 	stopShaping()
 	links.Wait()
 	s.lag.report()

@@ -8,10 +8,13 @@ import (
 	"os/exec"
 	"path/filepath"
 	"strconv"
+	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"velmora.example/roadside.git/internal/api/trust"
 	"velmora.example/roadside.git/internal/lab/cluster"
 	"velmora.example/roadside.git/internal/lab/drill"
 	"velmora.example/roadside.git/internal/model/history"
@@ -159,6 +162,45 @@ func TestShippedProgramsPlayATown(t *testing.T) {
 			text, err := os.ReadFile(filepath.Join(work, "records", site+cluster.HistoryExtension))
 			require.NoError(t, err)
 			require.Equal(t, 2, bytes.Count(text, []byte(`"`+history.Booted+`"`)), site)
+		}
+	})
+
+	t.Run("its packets cross between machines", func(t *testing.T) {
+		city, live := town(t)
+		city.APs[1].Unreachable, city.ScoreToS = true, 12
+		live.Events = []scenario.Event{{At: 1, Kind: scenario.APDown, Target: 1}, {At: 2, Kind: scenario.APUp, Target: 1}}
+		t.Parallel()
+		dir, work := filepath.Join(t.TempDir(), "town"), t.TempDir()
+		require.NoError(t, scenario.Write(dir, city, live))
+		keys := filepath.Join(t.TempDir(), "keys")
+		_, err := trust.Init(keys)
+		require.NoError(t, err)
+
+		// The parts have a network to themselves, so that their ports are free.
+		const script = `ip link set lo up
+			for part in 0 1 2 3 4; do "$@" --machine $part --work "$WORK/$part" & parts="$parts $!"; done
+			for part in $parts; do wait $part || exit; done`
+		roadside := filepath.Join(programs, "roadside")
+		parts := exec.CommandContext(t.Context(), "unshare", "--map-root-user", "--net", "sh", "-c", script, "sh",
+			roadside, "drill", dir, "--unscaled", "--origins", "1", "--servers", "1", "--settle", "0s", "--keys", keys, "--drivers", "2",
+			"--machines", strings.Repeat("127.0.0.1,", 4)+"127.0.0.1", "--start-at", time.Now().Add(time.Minute).Format(time.RFC3339))
+		parts.Env, parts.Stderr = append(os.Environ(), "WORK="+work), t.Output()
+		require.NoError(t, parts.Run())
+
+		log := filepath.Join(t.TempDir(), "log.csv")
+		result, err := drill.Judge(city, live, work, log)
+		require.NoError(t, err)
+		require.Zero(t, result.WrongChunks)
+		require.Len(t, result.Machines, 5)
+		brought := map[string]float64{}
+		for _, r := range readLog(t, log) {
+			if r.kind == "placed" || r.kind == "passed" || r.kind == "cellular" && r.view == "in-car" {
+				brought[r.view+" "+r.ap] += r.bytes
+			}
+		}
+		require.Len(t, brought, 3, "both sites' radios, and the car's cellular")
+		for i, c := range live.Vehicles[0].Contacts[:2] {
+			require.Less(t, brought["on-bus "+city.APs[i].Name], 6*c.Signal()*city.MeanProfile()*scenario.BytesPerSecond(city.RadioLinkMbps))
 		}
 	})
 

@@ -55,8 +55,11 @@ func changes(physics *scenario.Physics, contacts []scenario.Contact) (all []chan
 // move changes a vehicle's links as the scenario says, until ctx ends.
 func (s *Street) move(ctx context.Context, vehicle int) {
 	physics, nodes := &s.city.Physics, s.drill.Cluster
-	plugs := nodes.Tablets[vehicle].Plugs
-	for _, c := range changes(physics, s.live.Vehicles[vehicle].Contacts) {
+	plugs, contacts := nodes.Tablets[vehicle].Plugs, s.live.Vehicles[vehicle].Contacts
+	if !nodes.Tablets[vehicle].Local {
+		contacts = slices.DeleteFunc(slices.Clone(contacts), func(c scenario.Contact) bool { return !nodes.APs[c.AP].Local })
+	}
+	for _, c := range changes(physics, contacts) {
 		if !s.drill.SleepUntil(ctx, c.at) {
 			return
 		}

@@ -21,7 +21,7 @@ import (
 
 // transcribe turns the programs' own logs into a trace, for drill.Judge.
 func (s *Street) transcribe(c *cluster.Cluster) error {
-	out, err := trace.Create(c.Records(), "field")
+	out, err := trace.Create(c.Records(), drill.StreetRecord(s.drill.Part()))
 	if err != nil {
 		return err
 	}

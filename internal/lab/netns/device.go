@@ -28,6 +28,9 @@ func (n *Network) AddUnwiredHost(ctx context.Context) (*Host, error) {
 	return h, h.create(ctx)
 }
 
+// SkipAddress gives the next address to a host on another machine.
+func (n *Network) SkipAddress() netip.Addr { return n.nextHost().IP }
+
 func (h *Host) create(ctx context.Context) error {
 	if err := run(ctx, "", "ip", "netns", "add", h.name); err != nil {
 		return err

@@ -120,8 +120,15 @@ type Machine struct {
 	Index int
 	// StealS is the processor time that its host took, summed over its processors.
 	StealS float64
-	// Packets crossed its emulated links, and LatePackets of them were delivered late.
+	Lag
+}
+
+// Lag says whether a machine kept up with its emulated links.
+type Lag struct {
+	// Packets crossed them, and LatePackets of those were delivered late.
 	Packets, LatePackets int64
+	// TrunkPackets were sent to it by other machines. TrunkLate of them came late, and TrunkLost never.
+	TrunkPackets, TrunkLate, TrunkLost int64
 }
 
 // Stall is a time for which a machine was starved: the drill's timer was late, or the host took one of its processors.
