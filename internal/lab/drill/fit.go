@@ -42,8 +42,12 @@ func (o *Options) checkFit() error {
 	originsHere := (o.Origins + machines - 1) / machines
 	need := map[string]float64{}
 	nodes := cmp.Or(o.Disks, o.Dir)
-	need[nodes] = catalogue*float64(originsHere) + disks/float64(machines)
-	if m.OriginsApart && m.This >= len(m.Hosts)-machines {
+	switch {
+	case !m.OriginsApart:
+		need[nodes] = catalogue*float64(originsHere) + disks/float64(machines)
+	case m.This < len(m.Hosts)-machines:
+		need[nodes] = catalogue
+	default:
 		need[nodes] = disks / float64(machines)
 	}
 	if o.Street == nil {
