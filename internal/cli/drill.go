@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"time"
@@ -44,6 +45,11 @@ The exit code is 0 if every promise was kept, and 1 if one was broken or the dri
 			if !f.unscaled && (cmd.Flags().Changed("links") || cmd.Flags().Changed("congestion-control") || f.programs != "") {
 				return errors.New("--links, --congestion-control and --programs need --unscaled")
 			}
+			if len(f.Machines.Hosts) > 0 && f.StartAt.IsZero() {
+				f.AskStart = func() (time.Time, error) { return askStart(cmd.Context(), cmd.InOrStdin()) }
+			} else if len(f.Machines.Hosts) == 0 && !f.StartAt.IsZero() {
+				return errors.New("--start-at needs --machines")
+			}
 			return f.run(cmd.Context(), args[0], cmd.OutOrStdout())
 		},
 	}
@@ -77,9 +83,9 @@ The exit code is 0 if every promise was kept, and 1 if one was broken or the dri
 	flags.IntVar(&f.Machines.This, "machine", 0, "which of --machines this is, from 0")
 	flags.IntVar(&f.Machines.FirstPort, "first-port", 7400, "with --machines: the port of each machine's first node")
 	flags.StringVar(&f.Keys, "keys", "", "with --machines: a copy of one folder from \"roadside init\"")
-	flags.TimeVar(&f.StartAt, "start-at", time.Time{}, []string{time.RFC3339}, "with --machines: time 0, such as 2030-01-31T18:00:00Z")
+	flags.TimeVar(&f.StartAt, "start-at", time.Time{}, []string{time.RFC3339}, "with --machines: time 0, such as 2030-01-31T18:00:00Z (default: read from standard input, once set up)")
 	flags.StringVar(&f.judge, "judge", "", "run nothing, and score the records in this folder and those below it")
-	cmd.MarkFlagsRequiredTogether("machines", "machine", "keys", "start-at")
+	cmd.MarkFlagsRequiredTogether("machines", "machine", "keys")
 	return cmd
 }
 
@@ -150,6 +156,26 @@ func (f *drillFlags) programsFolder() (string, error) {
 	}
 	self, err := os.Executable()
 	return filepath.Dir(self), err
+}
+
+// askStart reads a drill's time 0.
+func askStart(ctx context.Context, in io.Reader) (zero time.Time, err error) {
+	slog.Info("this part is set up, and reads time 0 from standard input")
+	var text string
+	read := make(chan error, 1)
+	go func() {
+		_, err := fmt.Fscan(in, &text)
+		read <- err
+	}()
+	select {
+	case <-ctx.Done():
+		return zero, context.Cause(ctx)
+	case err := <-read:
+		if err != nil {
+			return zero, fmt.Errorf("read time 0, since there is no --start-at: %w", err)
+		}
+		return time.Parse(time.RFC3339, text)
+	}
 }
 
 func nodeCommand() *cobra.Command {

@@ -47,6 +47,8 @@ type Options struct {
 	Publish func(context.Context, *cluster.Cluster) error
 	// StartAt, if set, is time 0. The parts of a drill on several machines must agree on one.
 	StartAt time.Time
+	// AskStart, if set, gives StartAt once this part has been set up.
+	AskStart func() (time.Time, error)
 	// Settle is the longest that the drill goes on, without viewers, for repair and rollout to end.
 	Settle time.Duration
 }
@@ -116,7 +118,7 @@ func (o *Options) check() error {
 		return errors.New("only a machine with nodes can rejoin, and only in a scenario whose events are all republish or release")
 	case o.Namespaces && (o.Street == nil || m.Rejoin):
 		return errors.New("a drill on several machines can't use network namespaces, unless it is unscaled and no machine rejoins")
-	case o.Keys == "" || o.StartAt.IsZero():
+	case o.Keys == "" || o.StartAt.IsZero() && (o.AskStart == nil || m.Rejoin):
 		return errors.New("the machines of a drill must all be given the same keys and the same time to start at")
 	}
 	return o.checkFit()
@@ -165,6 +167,9 @@ func (d *Drill) setUp(ctx context.Context) (err error) {
 	}
 	if err == nil && d.options.Street != nil {
 		err = d.options.Street.SetUp(ctx, d)
+	}
+	if err == nil && d.options.AskStart != nil {
+		d.options.StartAt, err = d.options.AskStart()
 	}
 	if err != nil {
 		return err
