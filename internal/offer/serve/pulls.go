@@ -110,7 +110,7 @@ func (s *Scheduler) runsDry(now, rate float64) bool {
 		beyond := p.left/takes - lead
 		if beyond > instant {
 			lasting += takes
-			wake = min(wake, now+beyond)
+			wake = min(wake, now+max(beyond, shortestLead)) // One that waits its turn comes no nearer.
 		} else {
 			ending += p.left
 		}
