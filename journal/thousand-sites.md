@@ -9,3 +9,5 @@ The runs of 1,000 and 12,000 sites had chunks of 12 kB and shaped sockets: no sl
 
 A thousand sites and 5,000 viewers move up to 30 Gbps over radios and about half of that over backhauls, and each packet passes through the drill's process. That is some hundreds of cores.
 A rehearsal of 100 sites on a dozen machines comes first. It is to show what a site, a vehicle and a gigabit of the origin take, and whether the network between the machines loses or delays packets. That sets the size of the large run.
+
+The rehearsal's sites took 0.15 of a core each with their links, and 100 vehicles took 3. With 33 sites to a machine of 8 cores, 5 to 14% of packets were late. So the large run has 16 sites or 100 vehicles to a machine, and 16 for the origin: 130 in all.
