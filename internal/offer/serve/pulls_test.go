@@ -49,3 +49,16 @@ func TestAPassengerAtAFastSiteDoesNotWaitForANeighboursPace(t *testing.T) {
 	require.Zero(t, slack(true))
 	require.InDelta(t, 4-0.4-1.2, slack(false), 0.3)
 }
+
+func TestAPullThatWaitsItsTurnDoesNotKeepTheSchedulerAwake(t *testing.T) {
+	const rate = serve.UsualUplink
+	for micros := range 2000 { // One of these leaves the pull just beyond the lead.
+		r := newRig(links)
+		r.Measured(serve.Backhaul{Rate: rate, Search: 0.4 - 1.5*links.BackhaulRTT})
+		r.ask(1, request(0, 100, 1), false)
+		r.ask(2, request(1, 100, 1), false)
+		r.Step(r.now)
+		r.Pulled(id(0), size-rate*(0.4+float64(micros)*1e-6))
+		require.GreaterOrEqual(t, r.Step(r.now).Wake-r.now, 0.99e-3)
+	}
+}
