@@ -10,7 +10,6 @@ import (
 	"strconv"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -178,13 +177,19 @@ func TestShippedProgramsPlayATown(t *testing.T) {
 
 		// The parts have a network to themselves, so that their ports are free.
 		const script = `ip link set lo up
-			for part in 0 1 2 3 4; do "$@" --machine $part --work "$WORK/$part" & parts="$parts $!"; done
+			for part in 0 1 2 3 4; do
+				{ until [ -s zero ]; do sleep 0.1; done; cat zero; } | "$@" --machine $part --work $part 2>>log &
+				parts="$parts $!"
+			done
+			until [ "$(grep -c 'is set up' log)" = 5 ] || grep -q ^roadside: log; do sleep 0.1; done
+			date -u -d '10 seconds' +%FT%TZ >zero
+			trap 'cat log >&2' EXIT
 			for part in $parts; do wait $part || exit; done`
 		roadside := filepath.Join(programs, "roadside")
 		parts := exec.CommandContext(t.Context(), "unshare", "--map-root-user", "--net", "sh", "-c", script, "sh",
 			roadside, "drill", dir, "--unscaled", "--origins", "1", "--servers", "1", "--settle", "0s", "--keys", keys, "--drivers", "2",
-			"--machines", strings.Repeat("127.0.0.1,", 4)+"127.0.0.1", "--start-at", time.Now().Add(time.Minute).Format(time.RFC3339))
-		parts.Env, parts.Stderr = append(os.Environ(), "WORK="+work), t.Output()
+			"--machines", strings.Repeat("127.0.0.1,", 4)+"127.0.0.1")
+		parts.Dir, parts.Stderr = work, t.Output()
 		require.NoError(t, parts.Run())
 
 		log := filepath.Join(t.TempDir(), "log.csv")
