@@ -12,7 +12,7 @@ mkdir -p "$work"
 thin=false
 [ "$links" = clean ] || thin=true
 
-roadside city "$work/town" --kind worst --rough=$thin --seed "$seed" --aps "${SITES:-40}" \
+roadside city "$work/town" --kind worst --rough=$thin --seed "$seed" --aps "$sites" --vehicles $((6 * sites)) \
 	--titles 16 --chunks 50 --disk-share 0.0625 --tablet-gb 0.06 --warmup 30 --scored 225 >&2
 roadside sim "$work/town" --json >"$work/sim.json"
 status=0

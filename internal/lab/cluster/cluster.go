@@ -87,6 +87,9 @@ type Cluster struct {
 	shaped  bool
 	closed  bool
 	outages map[string][]shape.Outage
+
+	// operatorFlags have a tablet trust this process. One of release 5 trusts every caller, and lacks them.
+	operatorFlags []string
 }
 
 // Start starts the origin nodes, and does not wait for them. Access points come with StartAPs.

@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
@@ -50,6 +51,10 @@ func (c *Cluster) AddTablets(ctx context.Context, count int) (err error) {
 	}
 	if err := os.WriteFile(c.tabletPhysics(), text, 0o600); err != nil {
 		return err
+	}
+	help, _ := exec.CommandContext(ctx, c.program(roleTablet), "--help").CombinedOutput() // One that can't run says so when it is started.
+	if bytes.Contains(help, []byte("--operator")) {
+		c.operatorFlags = []string{"--operator", netns.Hub.String()}
 	}
 	c.Tablets, err = c.addNodes(ctx, roleTablet, 0, count)
 	if err != nil {
@@ -142,7 +147,8 @@ func (n *Node) shippedCommand() []string {
 			"--radio-rtt", number(p.RadioRTTMs)+"ms", "--backhaul-rtt", number(p.BackhaulRTTMs)+"ms")
 	case roleTablet:
 		argv = append(argv, "--spool", s.Dir, "--bundle", n.credential(), "--physics", c.tabletPhysics(), "--activity", n.Activity(),
-			"--listen", s.Listen, "--gateway", net.JoinHostPort(gateway.String(), originapi.DefaultPort), "--wifi-interface", wifi, "--operator", netns.Hub.String())
+			"--listen", s.Listen, "--gateway", net.JoinHostPort(gateway.String(), originapi.DefaultPort), "--wifi-interface", wifi)
+		argv = append(argv, c.operatorFlags...)
 		if s.Physics.CellularDistrictMbps > 0 {
 			argv = append(argv, "--origin", origins, "--cellular-interface", wan)
 		}
