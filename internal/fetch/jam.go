@@ -22,13 +22,15 @@ const (
 	swampedRadio = 2.25
 )
 
+// A crowd that the radio can't keep playing even in the lowest rung drains each view's buffer for as long as it lasts, and it
+// travels with the view. Lesser crowds hardly stall, and insurance would only cost them picture. journal/insurance.md has the trials.
 const (
-	// A view is exposed in a crowd of exposedCrowd, if traffic crawls or the district is full. Without such a sign, a usual rush would
-	// pay for it. So is one whose route has exposedSeconds of such sites, or of dark ones where cellular is failing. journal/insurance.md has the trials.
-	exposedCrowd, exposedSeconds = 40, 60.0
+	// A view is exposed at a site whose crowd would fill exposedRadio of a radio's peak rate with the lowest rung, and stays so in
+	// crowds of stillExposedRadio. So is one whose route has exposedSeconds of such sites, or of dark ones where cellular is failing.
+	exposedRadio, stillExposedRadio, exposedSeconds = 1.0, 0.5, 60.0
 	// It then bids insuredBid for the lowest rung of what it lacks of the next insuredSeconds. That is about a better rung's bid
-	// even at their end, where the chance that the chunk is watched has more than halved it.
-	insuredSeconds, insuredBid = 600.0, 6
+	// even at their end, where the chance that the chunk is watched has taken four fifths off it.
+	insuredSeconds, insuredBid = 900.0, 10
 )
 
 // jam is what a view knows of one, here or ahead.
@@ -51,8 +53,9 @@ func (s *Situation) swamping(load *flow.Load) float64 {
 	return float64(load.Crowd) * s.Ladder.bitrate(s.Ladder.Lowest()) / float64(load.BackhaulRate)
 }
 
-func (j *jam) exposes(now float64, s *Situation, load *flow.Load) bool {
-	return load.Crowd >= exposedCrowd && (now < j.warnedUntil || s.Trip.modem.pace.isFull(now))
+// fillsRadio reports a crowd whose lowest rung would take over that share of a radio's peak rate.
+func (s *Situation) fillsRadio(load *flow.Load, share float64) bool {
+	return float64(load.Crowd)*s.Ladder.bitrate(s.Ladder.Lowest()) > share*s.RadioRate
 }
 
 // begin starts on a route.
@@ -66,7 +69,7 @@ func (j *jam) begin(now float64, s *Situation) {
 func (j *jam) pass(now float64, s *Situation, stop Stop) {
 	if stop.Dark {
 		j.dark += stop.UsualStay
-	} else if j.exposes(now, s, stop.Load) {
+	} else if s.fillsRadio(stop.Load, exposedRadio) {
 		j.exposed += stop.Stay
 	}
 	j.failing = j.failing || stop.Load.Surcharge > failingSurcharge
@@ -92,7 +95,7 @@ func (j *jam) review(now float64, s *Situation) {
 	swamping := s.swamping(&s.Site.Load)
 	j.triage = twoSigns && swamping > 1
 	j.strict = twoSigns && strained && swamping > swampedRadio
-	if j.exposes(now, s, &s.Site.Load) {
+	if s.fillsRadio(&s.Site.Load, exposedRadio) || now < j.exposedUntil && s.fillsRadio(&s.Site.Load, stillExposedRadio) {
 		j.exposedUntil = now + warnedSeconds
 	}
 }
@@ -115,8 +118,8 @@ func (s *Situation) barsRung(b *block, rung, at int) bool {
 	return s.jam.strict || needsRelay
 }
 
-// insure has a view that may soon lose both links bid for the smallest form of the chunks that it has in none. It counts on no
-// copy ahead, since that may be dark or swamped by then. A last resort is small enough to get at the last moment.
+// insure has a view that may soon lose both links bid for the smallest form of the chunks that it has in none. The backhaul
+// goes first to the lowest rung that no site ahead has. A last resort is small enough to get at the last moment.
 func (b *bidder) insure(blocks []block) {
 	var seconds float64
 	var bid float32
@@ -138,6 +141,9 @@ func (b *bidder) insure(blocks []block) {
 		if b.Site.Offers(p) {
 			b.list(&b.plan.Takes, p, worth)
 		} else if relays < mostInsuredRelays {
+			if !b.hasResort() {
+				worth *= float64(blocks[n].missed[p.Rung][i%guide.Block])
+			}
 			b.list(&b.plan.Relays, p, worth)
 			relays++
 		}

@@ -33,8 +33,6 @@ type scene struct {
 	city   guide.City
 	here   flow.Load
 	holds  int32
-	// isInsured has it hold all of the lowest rung too.
-	isInsured bool
 	// placed is what the access point offers of the largest rung, and route is nil unless it is known.
 	placed chunk.Set
 	route  []int32
@@ -57,9 +55,6 @@ func (s *scene) join() *fetch.View {
 	v := fetch.NewView(s.cfg, trip, s.now, s.tracks, 0)
 	for i := range s.holds {
 		v.Holds(fetch.Part{Index: i})
-	}
-	for i := s.holds; s.isInsured && i < track.Count; i++ {
-		v.Holds(fetch.Part{Index: i, Rung: len(s.tracks) - 1})
 	}
 	step(v, s.now, s.city)
 	v.Offered([]bidding.Offer{{Load: s.here, Placed: s.placed}})

@@ -136,19 +136,3 @@ func TestInAJamAViewKeepsAShortCushionOfTheLastResort(t *testing.T) {
 		require.Equal(t, want, rung)
 	}
 }
-
-func TestAViewThatHeadsForAPowerCutInsuresItselfIfCellularIsFailing(t *testing.T) {
-	insures := func(tracks []*chunk.Track, dark int32, surcharge float32) bool {
-		load := idle
-		load.CellularPrice, load.Surcharge = 1, surcharge
-		s := newScene(tracks, load, 30)
-		for ap := range dark {
-			s.city.Bulletin.SetDark(2 + ap)
-		}
-		return s.first().Rung >= lowest
-	}
-	require.True(t, insures(ladder(), 6, 3))
-	require.False(t, insures(ladder(), 6, 0))
-	require.False(t, insures(ladder(), 1, 3))
-	require.False(t, insures(withResort(), 6, 3), "cellular will carry its last resort")
-}

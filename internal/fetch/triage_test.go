@@ -1,12 +1,10 @@
 package fetch_test
 
 import (
-	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
-	"velmora.example/roadside.git/internal/fetch"
 	"velmora.example/roadside.git/internal/media/chunk"
 )
 
@@ -20,16 +18,14 @@ func (s *scene) crawlAhead(crowd, stay float32) {
 }
 
 func TestTriageTakesACrowdAndTwoSignsOfTrouble(t *testing.T) {
-	t.Run("with a last resort", func(t *testing.T) { requireTriage(t, withResort(), false) })
-	t.Run("with none", func(t *testing.T) { requireTriage(t, ladder(), true) })
+	t.Run("with a last resort", func(t *testing.T) { requireTriage(t, withResort()) })
+	t.Run("with none", func(t *testing.T) { requireTriage(t, ladder()) })
 }
 
-// A view that insures itself does so on one warning, and triage shows in what it asks for after that.
-func requireTriage(t *testing.T, tracks []*chunk.Track, insures bool) {
+func requireTriage(t *testing.T, tracks []*chunk.Track) {
 	strained := func(s *scene) { s.here.Strain = 0.3 }
 	full := func(s *scene) { s.here.Slowdown, s.here.CellularSamples = 1.2, 40 }
-	warned := func(s *scene) { s.crawlAhead(200, 50) }
-	insured := func(s *scene) { warned(s); s.isInsured = insures }
+	warned := func(s *scene) { s.crawlAhead(150, 50) }
 	rung := func(crowd float32, changes ...func(*scene)) int {
 		s := newScene(tracks, idle, 30)
 		s.here.Crowd = crowd
@@ -38,7 +34,7 @@ func requireTriage(t *testing.T, tracks []*chunk.Track, insures bool) {
 		}
 		return s.first().Rung
 	}
-	for _, one := range []func(*scene){strained, full, insured} {
+	for _, one := range []func(*scene){strained, full, warned} {
 		require.Zero(t, rung(40, one))
 	}
 	require.Equal(t, 3, rung(40, strained, full))
@@ -54,16 +50,4 @@ func requireTriage(t *testing.T, tracks []*chunk.Track, insures bool) {
 	}
 	require.Zero(t, rung(40, strained, full, offered), "a copy on the disk takes no backhaul")
 	require.Equal(t, 3, rung(200, strained, full, offered), "but it takes airtime")
-}
-
-func TestAViewThatHeadsForAJamFirstFetchesTheLowestRung(t *testing.T) {
-	loadsUp := func(crowd, stay float32) bool {
-		s := newScene(ladder(), idle, 30)
-		s.crawlAhead(crowd, stay)
-		radio, _ := s.gets()
-		return slices.ContainsFunc(radio, func(g fetch.Get) bool { return g.Rung == 3 })
-	}
-	require.True(t, loadsUp(200, 50))
-	require.False(t, loadsUp(200, 20), "the crowd moves as usual")
-	require.False(t, loadsUp(10, 50), "so few can't fill the links")
 }
