@@ -48,6 +48,20 @@ func TestAViewStaysInsuredUntilItsCrowdHasThinned(t *testing.T) {
 	require.False(t, insuresLater(fullCrowd, fullCrowd))
 }
 
+func TestInsuranceOutbidsBetterRungsOnlyOnceTheViewIsInTheCrowd(t *testing.T) {
+	const dearestPicture = 2.67
+	bid := func(crowd float32) float32 {
+		s := newScene(ladder(), idle, 30)
+		s.here.Crowd = crowd
+		s.crawlAhead(swampingCrowd, 16)
+		first := s.first()
+		require.Equal(t, lowest, first.Rung)
+		return first.Request.Worth
+	}
+	require.Less(t, bid(thinCrowd), float32(dearestPicture))
+	require.Greater(t, bid(fullCrowd), float32(dearestPicture))
+}
+
 func TestInsuranceFirstRelaysWhatNoSiteAheadHas(t *testing.T) {
 	s := newScene(ladder(), idle, 30)
 	s.city = road(map[int32]chunk.Set{1: set(30, 31), 2: set(30, 31)})

@@ -26,11 +26,13 @@ const (
 // travels with the view. Lesser crowds hardly stall, and insurance would only cost them picture. journal/insurance.md has the trials.
 const (
 	// A view is exposed at a site whose crowd would fill exposedRadio of a radio's peak rate with the lowest rung, and stays so in
-	// crowds of stillExposedRadio. So is one whose route has exposedSeconds of such sites, or of dark ones where cellular is failing.
-	exposedRadio, stillExposedRadio, exposedSeconds = 1.0, 0.5, 60.0
-	// It then bids insuredBid for the lowest rung of what it lacks of the next insuredSeconds. That is about a better rung's bid
-	// even at their end, where the chance that the chunk is watched has taken four fifths off it.
-	insuredSeconds, insuredBid = 900.0, 10
+	// crowds of caughtRadio. So is one whose route has exposedSeconds of such sites, or of dark ones where cellular is failing.
+	exposedRadio, caughtRadio, exposedSeconds = 1.0, 0.5, 60.0
+	// It bids insuredBid for the lowest rung of what it lacks of the next insuredSeconds. More has those that only follow
+	// the crowd, and never reach it, outbid their own picture.
+	insuredSeconds, insuredBid = 600.0, 2.5
+	// In a crowd of caughtRadio it is likely to need all that it can get, and outbids any better rung.
+	caughtSeconds, caughtBid = 900.0, 10
 )
 
 // jam is what a view knows of one, here or ahead.
@@ -95,7 +97,7 @@ func (j *jam) review(now float64, s *Situation) {
 	swamping := s.swamping(&s.Site.Load)
 	j.triage = twoSigns && swamping > 1
 	j.strict = twoSigns && strained && swamping > swampedRadio
-	if s.fillsRadio(&s.Site.Load, exposedRadio) || now < j.exposedUntil && s.fillsRadio(&s.Site.Load, stillExposedRadio) {
+	if s.fillsRadio(&s.Site.Load, exposedRadio) || now < j.exposedUntil && s.fillsRadio(&s.Site.Load, caughtRadio) {
 		j.exposedUntil = now + warnedSeconds
 	}
 }
@@ -128,6 +130,9 @@ func (b *bidder) insure(blocks []block) {
 		seconds, bid = resortSeconds, resortBid
 	case !b.hasResort() && len(b.Ladder) > 1 && b.now < b.jam.exposedUntil:
 		seconds, bid = insuredSeconds, insuredBid
+		if b.fillsRadio(&b.Site.Load, caughtRadio) {
+			seconds, bid = caughtSeconds, caughtBid
+		}
 	default:
 		return
 	}
