@@ -85,7 +85,7 @@ func (s *loader) ended(g *get, err error) {
 		brought = 0
 	}
 
-	if verdict, refused := apapi.Refused(err); s.stopped {
+	if verdict, refused := g.verdict(err); s.stopped {
 		eng.giveTurns()
 		return
 	} else if refused && g.received.Load() == 0 {
@@ -104,6 +104,17 @@ func (s *loader) ended(g *get, err error) {
 	}
 	s.step()
 	s.view.changed.raise() // A first chunk may have been waiting for this one.
+}
+
+// verdict gives the refusal that a failed get counts as. An access point that is still there may fail with none, as with a 429.
+// It would then be asked again at every round trip.
+func (g *get) verdict(err error) (_ bidding.Verdict, refused bool) {
+	verdict, refused := apapi.Refused(err)
+	isGivenUp := errors.Is(err, context.Canceled) || errors.Is(err, errOverdue) || errors.Is(err, apapi.ErrSilent)
+	if refused || err == nil || isGivenUp || g.Cellular || g.radio.Client.Err() != nil {
+		return verdict, refused
+	}
+	return bidding.OverQuota, true
 }
 
 func (g *get) sourceName() string {
