@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -110,6 +111,7 @@ func TestRangesAndErrors(t *testing.T) {
 		require.Equal(t, whole[19990:20010], got.body)
 		require.Equal(t, int64(60000), w.call(http.MethodHead, media, "").ContentLength)
 
+		began := time.Now()
 		got = w.call(http.MethodGet, media, "")
 		require.ErrorIs(t, got.err, io.ErrUnexpectedEOF, "a body that can't be finished must not look whole")
 		require.True(t, whole == got.body)
@@ -119,6 +121,7 @@ func TestRangesAndErrors(t *testing.T) {
 		got = w.call(http.MethodGet, media, "", "Range", "bytes=40000-", "Icy-MetaData", "1")
 		require.Equal(t, http.StatusPartialContent, got.StatusCode, "ffmpeg gets its header before the chunk is there")
 		require.ErrorIs(t, got.err, io.ErrUnexpectedEOF)
+		require.Less(t, time.Since(began), 10*time.Second, "it gives up at the origin's word, and waits for no limit")
 
 		require.Equal(t, http.StatusRequestedRangeNotSatisfiable, w.call(http.MethodGet, media, "", "Range", "bytes=60000-").StatusCode)
 		require.Equal(t, http.StatusNotFound, w.call(http.MethodGet, top.beside("other.ts"), "").StatusCode)
