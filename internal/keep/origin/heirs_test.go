@@ -98,6 +98,43 @@ func TestAPurgeOfOldDetailsLosesNoFilmAtARestore(t *testing.T) {
 	}
 }
 
+func TestAPublishBeforeTheHandBackLosesNoFilmToAPurgeOfOldDetails(t *testing.T) {
+	origintest.InVirtualTime(t, func(t *testing.T) {
+		c, saved := origintest.Start(t, 1, nil), t.TempDir()
+		site := enrolListSite(t, c, "quay")
+		ages := map[string]struct{ lost, given, want int }{"raised": {12, 16, 16}, "raised before": {18, 12, 18}, "withdrawn before": {12, 12, 12}}
+		for name := range ages {
+			describe(c, name, 12, "first")
+		}
+		save(t, c, saved)
+		for name, age := range ages {
+			describe(c, name, 12, "second")
+			describe(c, name, age.lost, "third")
+			_, err := c.Operator.Purge(t.Context(), name)
+			require.NoError(t, err)
+		}
+		withdraw(t, c, "withdrawn before")
+		site.meet()
+
+		restoreInPlace(t, c, saved)
+		for name, age := range ages {
+			describe(c, name, age.given, "fourth") // It takes the number, and so the film's tracks, of the second.
+		}
+		site.meet()
+		for name, age := range ages {
+			requireStates(t, c, map[string]originapi.State{name: originapi.Live})
+			found, err := tryLookUp(t, c, name)
+			require.NoError(t, err)
+			require.Equal(t, withheld.Open, site.Bars(found.Grant(found.Tracks[0]), found.At), name)
+			manifest, err := c.Operator.Manifest(t.Context(), found.Manifest)
+			require.NoError(t, err)
+			require.Equal(t, age.want, *manifest.Details.Age, name)
+			card, _ := manifest.Card()
+			require.Equal(t, title.NewObject(title.Card{Synopsis: "fourth"}.Encode()).Hash, card.Hash, name)
+		}
+	})
+}
+
 // restoreWithACopyOfTheList leaves three nodes stopped. The list has purged a title, and the old details of a film.
 func restoreWithACopyOfTheList(t *testing.T) *origintest.Cluster {
 	c, saved := origintest.Start(t, 3, nil), t.TempDir()

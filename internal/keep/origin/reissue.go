@@ -51,7 +51,7 @@ func (h reissuer) makeOne(ctx context.Context, lost withheld.Entry) error {
 		return err
 	}
 	manifest, unreadable := title.Decode(encoded)
-	if unreadable != nil || !becomeReissue(manifest, lost) {
+	if unreadable != nil || !becomeReissue(manifest, lost, edit.IsOfThisEra()) {
 		return nil //nolint:nilerr // There is no film to save.
 	}
 	edit.Version, edit.Stamp = manifest.Version, title.Hash{} // So the next publish reads the files, and brings the lost details.
@@ -70,10 +70,10 @@ func (h reissuer) makeOne(ctx context.Context, lost withheld.Entry) error {
 }
 
 // becomeReissue gives a manifest a lost version's number, and reports whether that version had all of its film. It keeps only
-// a card that the other had too, and the stricter rating.
-func becomeReissue(m *title.Manifest, lost withheld.Entry) bool {
+// a card that the other had too, and the stricter rating. One that was published since the restore keeps all its tracks.
+func becomeReissue(m *title.Manifest, lost withheld.Entry, isNew bool) bool {
 	m.SetVersion(lost.Reissue.Number)
-	isGone := func(t title.Track) bool { return !slices.Contains(lost.Kept, t.ID) }
+	isGone := func(t title.Track) bool { return !isNew && !slices.Contains(lost.Kept, t.ID) }
 	if film := m.Film(); slices.ContainsFunc(m.Tracks[len(film):], isGone) {
 		m.Tracks = film
 	}

@@ -72,7 +72,8 @@ func (w *Withheld) Merge(ctx context.Context, authority *trust.Authority, settin
 }
 
 // Succession begins the making of a lost version from an earlier one, within an Update. The entry has a Reissue. It gives nil
-// unless the title's current version is from before the restore, and earlier than that one.
+// unless the title's current version is earlier than that one. A publish since the restore may have taken a purged number,
+// so it is saved too, but not a remake, which is purged with its original.
 func (c *Library) Succession(lost withheld.Entry) *Edit {
 	c.mirror.mu.RLock()
 	name, exists := c.byID[lost.Ref]
@@ -82,11 +83,14 @@ func (c *Library) Succession(lost withheld.Entry) *Edit {
 		return nil
 	}
 	e := c.editOf(name)
-	if e.State == originapi.Unknown || e.Version >= lost.Reissue.Number || e.before().row.Era == c.mirror.Era() {
+	if e.State == originapi.Unknown || e.Version >= lost.Reissue.Number || e.IsOfThisEra() && e.before().row.IsRemake {
 		return nil
 	}
 	return e
 }
+
+// IsOfThisEra reports whether the entry's version was published since the last restore.
+func (e *Edit) IsOfThisEra() bool { return e.before().row.Era == e.catalogue.mirror.Era() }
 
 // Succeed commits the entry's version as a lost one. That is no word on any term, so all that is handed back holds for it as
 // it would have. The caller must have found its manifest on a majority of nodes since it raised the fence.
@@ -94,6 +98,9 @@ func (e *Edit) Succeed(ctx context.Context, fence Fence, reissue withheld.Reissu
 	e.catalogue.mirror.mu.RLock()
 	former := e.catalogue.titleVersion(e.Name, e.former)
 	e.catalogue.mirror.mu.RUnlock()
+	if former.row.Era == e.catalogue.mirror.Era() { // The operator's publish still stands against the lost words.
+		reissue.Era, reissue.Dated = former.row.Era, former.row.Dated
+	}
 	row := version{
 		Manifest: e.Manifest, Tracks: tracks, OpenSince: former.openSince, WasOpen: former.LastOpen(e.earliestNow()),
 		Era: reissue.Era, Dated: reissue.Dated, IsReissue: true, Age: reissue.Age, Skipped: e.skipped(),
