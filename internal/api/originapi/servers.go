@@ -8,14 +8,18 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/cespare/xxhash/v2"
 
 	"velmora.example/roadside.git/internal/api/wire"
 )
 
-// HeaderServers has the addresses of the nodes that only serve, with spaces between, in the answer to a tablet's look-up.
+// HeaderServers has the addresses of the nodes that only serve, with spaces between, in the answer to a tablet's look-up or request for a chunk.
 const HeaderServers = "Roadside-Servers"
+
+// A client stays away from a home that has failed it for firstAbsence. That doubles up to longestAbsence while it is repeated.
+const firstAbsence, longestAbsence = 20 * time.Second, 5 * time.Minute
 
 // servers is what a client has learned of the nodes that only serve.
 type servers struct {
@@ -26,6 +30,9 @@ type servers struct {
 	told []string
 	// number is the client's own for Home, and is drawn when it is first needed.
 	number int
+	// left is when it was first found to be away from home, and returned when it last went back after absence.
+	left, returned time.Time
+	absence        time.Duration
 }
 
 // All gives URLs, and then those of the nodes that it has learned of. Do not change it.
@@ -58,6 +65,7 @@ func (c *Client) Learn(addresses []string) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if slices.Equal(addresses, s.told) {
+		c.goHome()
 		return
 	}
 	if s.number == 0 {
@@ -79,6 +87,36 @@ func (c *Client) Learn(addresses []string) {
 		next = home
 	}
 	c.preferred.Store(int32(slices.Index(all, next)))
+}
+
+// Confirm says that what was last learned still holds, so those nodes are up.
+func (c *Client) Confirm() {
+	c.servers.mu.Lock()
+	defer c.servers.mu.Unlock()
+	c.goHome()
+}
+
+// goHome takes calls back to a home that only serves. A cold cache turns callers away, and they would otherwise all end up at the voting nodes.
+func (c *Client) goHome() {
+	s := &c.servers
+	if len(s.told) == 0 {
+		return
+	}
+	home, now := slices.Index(c.All(), c.Home(s.number)), time.Now()
+	if home < len(c.URLs) || home == int(c.preferred.Load()) {
+		s.left = time.Time{}
+		return
+	}
+	if s.left.IsZero() {
+		if now.Sub(s.returned) > s.absence {
+			s.absence = 0
+		}
+		s.left, s.absence = now, min(max(2*s.absence, firstAbsence), longestAbsence)
+	}
+	if now.Sub(s.left) >= s.absence {
+		s.left, s.returned = time.Time{}, now
+		c.preferred.Store(int32(home))
+	}
 }
 
 func (c *Client) learnFrom(header http.Header) {

@@ -2,6 +2,8 @@ package originapi
 
 import (
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 )
@@ -27,4 +29,29 @@ func TestNewNodesTakeAnEvenShareAndMoveNobodyElse(t *testing.T) {
 	}
 	c.Learn(nil)
 	require.Equal(t, c.URLs, c.All())
+}
+
+func TestCallsGoBackToANodeThatOnlyServes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := &Client{URLs: []string{"https://o1:7400"}}
+		for c.servers.number = 1; ; c.servers.number++ {
+			c.Learn(nil)
+			if c.Learn([]string{"s1"}); c.preferred.Load() == 1 {
+				break
+			}
+		}
+		absence := func(hear func()) time.Duration {
+			c.passOver(1)
+			left := time.Now()
+			for hear(); c.preferred.Load() != 1 && time.Since(left) < time.Hour; hear() {
+				time.Sleep(time.Second)
+			}
+			return time.Since(left)
+		}
+		require.Equal(t, 20*time.Second, absence(c.Confirm))
+		require.Equal(t, 40*time.Second, absence(func() { c.Learn([]string{"s1"}) }), "it has failed again")
+		time.Sleep(time.Minute)
+		require.Equal(t, 20*time.Second, absence(c.Confirm), "it has served for a while")
+		require.Equal(t, time.Hour, absence(func() { c.Learn(nil) }), "it has stopped")
+	})
 }

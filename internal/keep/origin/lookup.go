@@ -41,7 +41,7 @@ func (s *lookupServer) serveLookup(w http.ResponseWriter, r *http.Request) error
 	if err != nil {
 		return err
 	}
-	s.nameServers(w, caller)
+	s.hooks.nameServers(w, caller)
 	// Only now is the caller's revocation sure to be known.
 	s.guard.Viewers(wire.Handler(func(w http.ResponseWriter, r *http.Request) error { return s.answerLookup(w, r, name, nonce) })).ServeHTTP(w, r)
 	return nil
@@ -117,8 +117,8 @@ func (s *lookupServer) writeLookup(w http.ResponseWriter, r *http.Request, looku
 }
 
 // nameServers tells a tablet of the nodes that only serve. Access points hear of them on their streams.
-func (s *lookupServer) nameServers(w http.ResponseWriter, caller trust.Identity) {
-	servers := s.hooks.Servers.Load()
+func (h *Hooks) nameServers(w http.ResponseWriter, caller trust.Identity) {
+	servers := h.Servers.Load()
 	isTablet := caller.Role == trust.RoleTablet || caller.Role == ""
 	if servers != nil && isTablet {
 		w.Header().Set(originapi.HeaderServers, strings.Join(*servers, " "))

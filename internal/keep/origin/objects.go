@@ -10,6 +10,7 @@ import (
 
 	"velmora.example/roadside.git/internal/api/originapi"
 	"velmora.example/roadside.git/internal/api/routes"
+	"velmora.example/roadside.git/internal/api/trust"
 	"velmora.example/roadside.git/internal/api/wire"
 	"velmora.example/roadside.git/internal/keep/blob"
 	"velmora.example/roadside.git/internal/keep/origin/catalogue"
@@ -40,6 +41,8 @@ func (s *objectServer) serveChunk(w http.ResponseWriter, r *http.Request) error 
 	if err := s.refuseProbe(r); err != nil {
 		return err
 	}
+	caller, _ := trust.Peer(r.TLS) // An open catalogue has callers with no name.
+	s.hooks.nameServers(w, caller)
 	s.pacer.answer(w, r)
 	return serveObject(w, r, func(ctx context.Context, hash title.Hash) (io.ReadSeekCloser, error) {
 		err := s.access.checkChunk(r, hash)

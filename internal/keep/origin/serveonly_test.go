@@ -185,3 +185,19 @@ func TestANodeThatOnlyServesRefusesFlagsThatCannotWork(t *testing.T) {
 		}
 	})
 }
+
+// Most of a tablet's look-ups go by way of sites, which name no nodes.
+func TestATabletLearnsOfNodesThatOnlyServeWithAChunk(t *testing.T) {
+	origintest.InVirtualTime(t, func(t *testing.T) {
+		c := origintest.New(t, 1)
+		c.Configs[0].Mount = func(_ context.Context, host *origin.Host) (func(context.Context) error, error) {
+			host.Servers.Store(&[]string{"s1"})
+			return func(context.Context) error { return nil }, nil
+		}
+		c.Start(0)
+		c.AwaitReady(0)
+		r, tablet := releaseOf(t, c, "film", objectsOf(1), originapi.Licence{}), c.Client(c.Authority.Bundle, 0)
+		require.NoError(t, readChunk(t, tablet, r.objects[0], originapi.Grounds{Track: r.track}))
+		require.Contains(t, tablet.All(), "https://s1:7400")
+	})
+}

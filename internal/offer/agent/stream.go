@@ -194,6 +194,7 @@ func (a *Agent) listen(node string, stream *fleetapi.Stream, rehoused chan<- str
 		if news.Servers != nil && a.learn(*news.Servers) && len(rehoused) == 0 {
 			rehoused <- struct{}{}
 		}
+		a.config.Origin.Confirm()
 	}
 }
 
