@@ -91,3 +91,37 @@ Three cores, which other work shared throughout, so each figure may be off by ha
 The first spent a third to a half of its time collecting garbage. Incidents are in order of vehicle, so a site's are found by reading one column of all 45 million. A filter for each shard would take 33 MB of memory, and was not built.
 
 Zstandard made a day 54.9 MB, and Snappy 59.6. Snappy was taken: an encoder of the first is megabytes, and the package's tests took 96 s under the race detector, against 27.
+
+## The broad questions
+
+Three still took over a second. Timing every command showed more: a middling site's 90 days took 2 s, a line's 3 s, and every vehicle as CSV 2 s. And the console first takes a name for a line's, so looking for a vehicle read all 45 million rows to find nothing.
+
+All figures are from two cores that other work kept busy, on a machine with a load of 60 to 140. The same command varies by a factor of two. Old and new were run in turn, six times each, and printed the same rows.
+
+| through the command, s | before | after |
+| --- | --- | --- |
+| a quiet site's incidents | 1.0 to 1.5 | 0.12 to 0.16 |
+| a middling site's | 1.9 to 2.6 | 0.15 to 0.29 |
+| a line's | 2.9 to 3.9 | 0.6 to 0.9 |
+| the console's search for a line that is not there | 0.6 to 1.1 | 0.02 to 0.03 |
+| all outages, as CSV | 1.3 to 2.5 | 0.6 to 1.5 |
+| all months' cellular, as CSV | 1.2 to 1.7 | 1.1 to 2.0 |
+| all vehicles, as CSV | 1.6 to 3.0 | 1.5 to 2.3 |
+
+The last two show no gain through that noise. In processor time, over three runs each, the command's part fell from 0.7 s to 0.3 for cellular, and from 1.1 to 0.7 for vehicles, and the origin's did not fall.
+In a quieter minute the three exports took 0.7 to 1.0, 0.7 to 0.8 and 1.1 to 1.3 s.
+
+| change | by itself |
+| --- | --- |
+| **Incidents are kept three times: by vehicle, by line and by site** | All of the first four rows. It costs 2.3 GB, or 43% more, and a day's merge takes 4.2 s for 2.7. Merges needed nothing new, since each order is just a table |
+| **Outages are sorted as small records, with no maps** | The store takes 130 ms for 517. Most had gone on growing two maps of 182,000 entries, and on their garbage |
+| **CSV cells pass no regular expression** | Not timed apart. With the one above, all outages took 1.1 s for 1.6 |
+| **The command asks for CBOR** | Encoding and decoding take 0.26 s for 0.71 with outages, 0.15 for 0.33 with cellular, and 0.19 for 0.69 with vehicles |
+| gob in place of CBOR | Half of that again, but a third encoding for a tenth of a second. Not taken |
+| A lock for each column of sums, so that one shard is added while the next one's names are looked up | Nothing on two cores: cellular 400 to 435 ms against 417 to 438, and vehicles 625 to 683 against 503 to 575. Taken out |
+
+A filter for each shard was turned down again, by argument: a middling site is in half of all shards, and a line in all, so it helps only the quiet ones. It would have cost 33 MB, and not 2.3 GB.
+
+What is left is adding up 8.6 million totals: 0.5 s for one column and 0.7 for all, of which looking up names is 0.1 to 0.2. Totals by month would end that, but files go by days so that they can expire. They were not built.
+
+The drill passed on this code, at its first run.
