@@ -9,7 +9,7 @@ set -euo pipefail
 links=$1 seed=$2 work=$3
 shift 3
 mkdir -p "$work"
-thin=false
+sites=${SITES:-30} thin=false
 [ "$links" = clean ] || thin=true
 
 roadside city "$work/town" --kind worst --rough=$thin --seed "$seed" --aps "$sites" --vehicles $((6 * sites)) \
