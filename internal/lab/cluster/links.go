@@ -116,10 +116,10 @@ func (l *links) plugIn(ctx context.Context, host *netns.Host, role role, index i
 	case roleAP:
 		p.Mast = l.internet.AddMast()
 		p.devices[&p.Mast.Jack] = radio
-		// The first placement is stored over links with no limit and no loss. The round trip is the real
-		// one from the start, since a site remembers the shortest that it has seen.
-		filling := l.backhaul(&l.city.Physics, math.Inf(1), 0)
-		p.Port.Set(filling, filling)
+		// The first placement is stored over downlinks with no limit and no loss. The round trip and a thin uplink
+		// are the real ones from the start, since a site remembers them, and the placement goes by the uplinks.
+		physics := &l.city.Physics
+		p.Port.Set(l.backhaul(physics, l.city.APs[index].Uplink(), 0), l.backhaul(physics, math.Inf(1), 0))
 	case roleTablet:
 		address := gateway.As4()
 		copy(address[2:], ip[2:]) // It never ends as the hub's does, and so as the gateway's.

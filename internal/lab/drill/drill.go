@@ -230,7 +230,11 @@ func (d *Drill) firstPlacement(ctx context.Context) error {
 		if err := c.StartAPs(); err != nil {
 			return err
 		}
-		return d.await(ctx, allUp)
+		if err := d.await(ctx, allUp); err != nil {
+			return err
+		}
+		d.awaitNeighbourFaults(ctx)
+		return nil
 	})
 	if err != nil || len(d.catalogue.acknowledged) == 0 && d.options.Publish == nil {
 		return err // With every title still to be released, there is nothing to place.

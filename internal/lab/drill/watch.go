@@ -11,6 +11,8 @@ import (
 	"velmora.example/roadside.git/internal/api/fleetapi"
 	"velmora.example/roadside.git/internal/base/pause"
 	"velmora.example/roadside.git/internal/lab/cluster"
+	"velmora.example/roadside.git/internal/model/neighbour"
+	"velmora.example/roadside.git/internal/scenario"
 )
 
 const (
@@ -60,6 +62,31 @@ func (d *Drill) held(ctx context.Context, change func() error) error {
 		return err
 	}
 	return d.Cluster.Fleet.Hold(ctx, fleetapi.Hold{})
+}
+
+// awaitNeighbourFaults lets shipped access points find their thin uplinks and NAT before the first plan, which the simulator's knows of.
+func (d *Drill) awaitNeighbourFaults(ctx context.Context) {
+	const longest = 20 * time.Second // A slow link is not measured.
+	if d.options.Street == nil {
+		return
+	}
+	expected := 0
+	for _, ap := range d.options.City.APs {
+		if ap.Unreachable || ap.Uplink() < neighbour.Needed(scenario.BytesPerSecond(ap.BackhaulMbps)) {
+			expected++
+		}
+	}
+	ctx, cancel := context.WithTimeout(ctx, longest)
+	defer cancel()
+	found := 0
+	_ = d.await(ctx, func(s *fleetapi.Status) bool { // The log says if it was in vain.
+		found = 0
+		for _, sites := range s.Fleet.Neighbours {
+			found += sites.Count
+		}
+		return found >= expected
+	})
+	slog.Info("sites have found thin uplinks or NAT", "found", found, "expected", expected)
 }
 
 func allUp(s *fleetapi.Status) bool { return s.Fleet.Up == s.Fleet.Total }
