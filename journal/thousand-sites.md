@@ -11,3 +11,5 @@ A thousand sites and 5,000 viewers move up to 30 Gbps over radios and about half
 A rehearsal of 100 sites on a dozen machines comes first. It is to show what a site, a vehicle and a gigabit of the origin take, and whether the network between the machines loses or delays packets. That sets the size of the large run.
 
 The rehearsal's sites took 0.15 of a core each with their links, and 100 vehicles took 3. With 33 sites to a machine of 8 cores, 5 to 14% of packets were late. So the large run has 16 sites or 100 vehicles to a machine, and 16 for the origin: 130 in all.
+
+The first large run left the question open: its voters were overloaded, and its relay copies lay on thin uplinks. It is run again with both mended, and then as the worst evening.
