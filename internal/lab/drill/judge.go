@@ -133,6 +133,9 @@ type judge struct {
 // violated logs a violation, and whether a machine was starved during the wait or request that the event ended.
 func (j *judge) violated(p check.Promise, e *history.Event, description string) {
 	starved := j.starvation.during(e.At-max(e.Took, e.Request.Ended), e.At)
+	if vehicle, known := j.riders[e.Tablet]; known && p == check.PromptNo {
+		j.starvation.keepBetween(starved, vehicle, e.AP)
+	}
 	if len(starved) > 0 {
 		j.result.ViolationsWhileStarved++
 	}

@@ -105,3 +105,16 @@ func TestAViolationSaysWhetherAMachineWasStarved(t *testing.T) {
 	require.Contains(t, lines[2], "starved=no")
 	require.Contains(t, lines[3], "fell behind")
 }
+
+func TestAWaitIsNotPutDownToAMachineThatHadNoPartInIt(t *testing.T) {
+	wait := func(at float64) history.Event { return history.Event{At: at, Kind: history.FellBack, Took: 2} }
+	result := judgeRequests(t, []trace.Entry{
+		{Machine: &trace.Machine{Index: 0, Vehicles: []int32{0}}},
+		{Machine: &trace.Machine{Index: 1, APs: []int32{0}}},
+		{Machine: &trace.Machine{Index: 2, APs: []int32{1}}},
+		{Stall: &trace.Stall{Machine: 0, From: 1001e6, To: 1001.5e6}},
+		{Stall: &trace.Stall{Machine: 1, From: 1004e6, To: 1004.5e6}},
+		{Stall: &trace.Stall{Machine: 2, From: 1000e6, To: 1010e6}},
+	}, wait(2), wait(5), wait(9))
+	require.Equal(t, 2, result.ViolationsWhileStarved)
+}

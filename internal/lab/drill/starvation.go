@@ -15,6 +15,7 @@ import (
 	"github.com/prometheus/procfs"
 
 	"velmora.example/roadside.git/internal/base/pause"
+	"velmora.example/roadside.git/internal/lab/cluster"
 	"velmora.example/roadside.git/internal/lab/delayline"
 	"velmora.example/roadside.git/internal/lab/trace"
 	"velmora.example/roadside.git/internal/sim/check"
@@ -35,6 +36,9 @@ func (d *Drill) watchMachine(ctx context.Context) (stop func()) {
 		d.sleepUntil(ctx, 0)
 		d.Cluster.Lag() // Set-up's doesn't count.
 		machine := trace.Machine{Index: d.options.Machines.This}
+		if d.options.Street != nil && len(d.options.Machines.Hosts) > 0 {
+			machine.APs, machine.Vehicles = localOf(d.Cluster.APs), localOf(d.Cluster.Tablets)
+		}
 		machine.StealS = watchStalls(ctx, readSteal, func(from, to time.Time) {
 			d.trace.Add(trace.Entry{Stall: &trace.Stall{Machine: machine.Index, From: trace.At(from), To: trace.At(to)}})
 		})
@@ -45,6 +49,15 @@ func (d *Drill) watchMachine(ctx context.Context) (stop func()) {
 		cancel()
 		watching.Wait()
 	}
+}
+
+func localOf(nodes []*cluster.Node) (indexes []int32) {
+	for i, n := range nodes {
+		if n.Local {
+			indexes = append(indexes, int32(i))
+		}
+	}
+	return indexes
 }
 
 // watchStalls reports stalls, none of which overlap, until ctx ends. It then gives all the seconds that were stolen.
@@ -124,6 +137,16 @@ func (s *starvation) during(from, to float64) map[int]float64 {
 		}
 	}
 	return seconds
+}
+
+// keepBetween leaves only the machines of a vehicle and an access point, if the records name them. Of a hundred, some other is always stalled.
+func (s *starvation) keepBetween(seconds map[int]float64, vehicle, ap int32) {
+	ends := slices.DeleteFunc(slices.Clone(s.machines), func(m trace.Machine) bool {
+		return !slices.Contains(m.Vehicles, vehicle) && !slices.Contains(m.APs, ap)
+	})
+	maps.DeleteFunc(seconds, func(index int, _ float64) bool {
+		return len(ends) > 0 && !slices.ContainsFunc(ends, func(m trace.Machine) bool { return m.Index == index })
+	})
 }
 
 // describe puts what during gave into words.

@@ -120,6 +120,8 @@ type Machine struct {
 	Index int
 	// StealS is the processor time that its host took, summed over its processors.
 	StealS float64
+	// APs and Vehicles are those that it runs. Only an unscaled drill on several machines lists them.
+	APs, Vehicles []int32
 	Lag
 }
 
