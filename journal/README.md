@@ -96,7 +96,7 @@ Begin with [the choice of design](00-reading-and-design.md), and [where the time
 | [keeping-admissions](keeping-admissions.md) | Pulls are paced to keep admissions on a link whose queue isn't ours |
 | [real-links](real-links.md) | Receive windows for backhauls with a real round trip, since replaced |
 | [backhaul-sending](backhaul-sending.md) | The sender fills the backhaul, and two budgets at the site say whose bytes come first |
-| [far-relays](far-relays.md) | Over a long backhaul the link is full, and a ninth of it goes to chunks that are pulled again. Redials are not the cause |
+| [far-relays](far-relays.md) | A ninth of a long backhaul went to chunks that were pulled again, so a given-up pull is kept for 5 s. Strict order idles the link |
 | [publishing-from-afar](publishing-from-afar.md) | A title makes room for the next when its last batch is under way, and first uploads wait for the probes |
 | [neighbours](neighbours.md) | Relays come from neighbours, found by a sample of each lane's ranking |
 | [neighbours-on-real-links](neighbours-on-real-links.md) | Sites measure their uplinks and reach, and those behind NAT call back |

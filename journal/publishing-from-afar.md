@@ -41,3 +41,23 @@ I first blamed the number of batches, and then `link`'s window. Among many conne
 
 **The aim is missed.** Of a run's 45 s, 3 pass before the first byte, and 4 after the link's last full second. Between them it gets about 0.87: each node must take in every byte, so a moment in which one is short is never made up.
 That would give about 0.8 for a release of 5 GB, which was not run. To get more, a node would have to pass a batch on while it still comes, over one connection to each peer.
+
+## A second look
+
+Smaller batches looked like a cure: with six titles at 500 Mbps, single runs gave 235 Mbps as it is, 254 with 15 batches of 6 MB, 271 with 9 of those, and 262 with 18 of 3 MB. But three cores were too few, and the order followed
+how late the emulator was: with 24%, 17%, 2% and 12% of its packets. So the rest ran at 250 Mbps with four titles, where it kept up. None gained, and nothing was changed.
+
+| single runs | Mbps |
+| --- | --- |
+| as it is | 163, 164 |
+| no dips, and no window below 200 kB | 159 |
+| 9 batches of 6 MB; and with that floor | 157, 157; 149 |
+| 12 batches of 3 MB, with a floor of 100 kB | 151 |
+| CUBIC alone, with no lanes | 166 |
+| the same with no window to speak of, and 12 batches of 6 MB | 154 |
+
+So `link` is not the cause. Each machine's bytes, counted once a second, show that one or two of the three nodes' links are full at any time, and seldom all. A batch goes to one node whole, and then on to two, so what each takes in comes in lumps.
+Before the first byte pass 3.5 s, of which 2.5 are the round trips of look-ups and claims, and 4 to 6 s after the publisher's link has emptied.
+
+One more thing showed. The publisher sent 1.19 GB for 0.96, and 0.98 with CUBIC alone and no lanes. Many links in one queue of 50 ms overflow it, probably take those losses for stray ones, and go over to BBR.
+That cost no time here, since packets were mostly dropped before they had used a link, but it would be hard on other traffic in the same queue.
