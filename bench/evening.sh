@@ -9,11 +9,11 @@ set -euo pipefail
 links=$1 seed=$2 work=$3
 shift 3
 mkdir -p "$work"
-sites=${SITES:-30} thin=false
+sites=${SITES:-16} thin=false
 [ "$links" = clean ] || thin=true
 
 roadside city "$work/town" --kind worst --rough=$thin --seed "$seed" --aps "$sites" --vehicles $((6 * sites)) \
-	--titles 16 --chunks 50 --disk-share 0.0625 --tablet-gb 0.06 --warmup 30 --scored 225 >&2
+	--titles 12 --chunks 50 --disk-share 0.0834 --tablet-gb 0.06 --warmup 25 --scored 225 >&2
 roadside sim "$work/town" --json >"$work/sim.json"
 status=0
 roadside drill "$work/town" --unscaled --links "$links" --seed "$seed" --settle 0s --work "$work/run" \
