@@ -6,7 +6,7 @@ Open. An independent fault test published titles of 8 MB to three nodes, on `ben
 | --- | --- | --- | --- |
 | 80 Mbps, 80 ms, 0.3% lost | 1 | none of 465, and the slowest took 1.9 s | 33 Mbps |
 | 80 Mbps, 150 ms, 0.5% | 1 | none of 506, and the slowest took 3.3 s | 22 Mbps |
-| 8 Mbps, 150 ms, 1% | 10 | 53 of 558 in the one run that ended well, and 16 to 51 in the others | It stopped early or gave a title up in nine |
+| 8 Mbps, 150 ms, 1% | 10 | 53 of 558 in the one run that ended well, and 11 to 51 in the others | It stopped early or gave a title up in nine |
 
 Up to 18 batches are under way, each of which goes on to two peers, and a lossy link gives each further connections. The nodes' own messages have one connection each among those, and wait seconds for a lost packet.
 That cause is by reading. Up to six runs shared three cores, though the emulator was late for under 0.1% of packets in the run that reported it.
