@@ -264,7 +264,8 @@ Begin with [the choice of design](00-reading-and-design.md), and [where the time
 | [third-reading-of-tests](third-reading-of-tests.md) | Planted faults found gaps in the tests of the one list, and a lost check hid a bug |
 | [third-reading-of-tests](third-reading-of-tests.md) | Fifty planted faults showed where the new tests had less cover |
 | [fourth-reading-of-tests](fourth-reading-of-tests.md) | Deleted mechanisms had taken three behaviours with them |
-| [virtual-time-check](virtual-time-check.md) | Of 36 planted faults, tests in virtual time had lost three, and a lock held across a write could hang them |
+| [virtual-time-check](virtual-time-check.md) | Of 36 planted faults, tests in virtual time had lost three, and a lock held across a write could hang them. Of 113 in the tablet, they had lost four slow system calls |
+| [last-changes-read](last-changes-read.md) | A reader of the last changes found six bugs, and no title was lost under faults on far links |
 | [tablet-virtual-time](tablet-virtual-time.md) | 101 of the tablet's tests take 67 s in place of 280, and 21 of them use a real origin and real sites |
 | [design-review](design-review.md) | Two readings of the code by strangers |
 | [layout](layout.md) | The folders follow a chunk's way |

@@ -94,3 +94,37 @@ The six tests that have such a town on the real clock passed both times, so none
 A second reading of [those](withheld-heirs.md) found no fault. Two paths had no test, and now have one that fails without them: the recall over a lost manifest, and a copied list that waits for the stores, also across a restart.
 
 By reading, three things are left. A tablet with many IPv6 addresses has a say in pacing from each. A redial closes the old connection before the new one has answered. And a look-up now walks all of its title's kept versions, where it searched by halves.
+
+## The tablet's tests
+
+[101 of them were moved later](tablet-virtual-time.md). Another reader who had moved none planted 339 faults in `tablet` and its parts, again in one binary for each form. A program chose the places: each constant of time, and each condition that at most eight of the old forms had found true.
+Each fault ran with the old forms that reach it. If one failed, the new forms of the same tests ran. The old forms are those of 11a4de59. None had the race detector.
+
+| kind of fault | planted | the old forms caught | the new forms, as they were | the package now |
+| --- | --- | --- | --- | --- |
+| A condition is never true | 216 | 94 | 92 | 94 |
+| A time is a tenth, ten times or 300 times as long | 115 | 15 | 15 | 15 |
+| A system call of 3 s, where a time is read | 8 | 4 | **none** | 4 |
+
+| some of the times | caught by |
+| --- | --- |
+| A verdict is waited for 300 times as long | `AccessPointThatAnswersProbesButGivesNoVerdict…` |
+| So is an admitted chunk | `AdmittedChunkThatNeverComes…` |
+| So is a site's manifest, before cellular is asked | `FallbackDoesNotWaitForASilentAccessPoint` |
+| A manifest may pause for 1 s, not 10 | `ARequestOutlastsAManifestThatPauses` |
+| A dead cellular connection is doubted after 10 s, not 1 | `CellularConnectionsThatHaveDied…` |
+| Filler begins ten times as late | `OnlyABrowsersLastTry…` |
+| A site is asked for purges every 50 minutes, not 10 s | `AHeldFilmStopsOnATabletThatStandsAtASite` |
+| The origin is asked every 5 hours, not each minute | `AHeldFilmStopsOverCellular…` |
+| A full disk is tried every 15 minutes, not 3 s | `ReadingAheadComesBack…` |
+| A claim follows after 50 minutes, not 10 s | `ARunningTabletSavesAndClaims…` |
+
+| the six that were missed | cause | change |
+| --- | --- | --- |
+| A system call in each start or request, in four places | It takes no virtual time. Run together, the tests only outlasted our 150 s, and the one that times a start passed by itself | `TestNothingHoldsUpEveryStartOnTheRealClock`. It takes the quickest of up to ten starts, so that a stalled core can't fail it |
+| A chunk that outlives its loader is kept, and other views are stopped with no need | The old forms met these by a race, in five and four runs of six. One thread never does | None. Tests that did not move catch both |
+
+One fault in the stock was caught only in that a new form never ended. Two that seemed missed were not: with no word of a purge, the old `TestRangesAndErrors` outlasted our 100 s, and the new one passed after three virtual minutes. It now allows 10 s.
+Four more failures of old forms came from the busy machine, and did not repeat in three runs. Those three tests are among the moved ones.
+
+Most times are held by no moved test: of 63 constants, 51 could be 300 times as long. That is as before the move, and the other 298 tests were not tried on them.
