@@ -11,6 +11,8 @@ Changes that only their authors had read were read again, and most were then run
 | The planner's [pictures](screens.md) | 900,000 random titles: each keeps a picture, and no rung names one that is left out. Its radios and relay copies were only read | Nothing |
 | [Kept pulls](far-relays.md) | Random requests and cancellations | [One held a larger one's room](bugs/kept-pull-holds-a-larger-ones-room.md) |
 | [The history's](history.md) new orders and encoding | Three real nodes upgraded in turn, with sites and a leader killed. Nine questions, as JSON and CSV, through each node, against the earlier command | The same answers, but for the present time in one |
+| The return to nodes that only serve | 24 real tablets on cellular, with such a node's port dropped for 45 s. No player waited 0.7 s. 17 used it before and 17 after, against 12 and none without the change | Nothing |
+| Chunks that linger, silence on lanes, a lost object beside a silent node, reads past a slow bucket, the hand-back by a node that only serves | Only read | Nothing |
 | A publish before a restore's hand-back | Six more orders | [A sibling](bugs/publish-before-the-hand-back-is-purged.md), which is open |
 | [The tablet's tests in virtual time](virtual-time-check.md#the-tablets-tests) | 339 planted faults | A gap in the tests. Their author's lead was a bug: [a site that failed was asked at every round trip](bugs/tablet-asks-again-at-every-round-trip.md) |
 
