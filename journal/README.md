@@ -75,7 +75,7 @@ Begin with [the choice of design](00-reading-and-design.md), and [where the time
 | [jams](jams.md) | A surcharge at crowded sites, and early chunks first, cut the stalls in a jam |
 | [lit-sites-beside-a-cut](lit-sites-beside-a-cut.md) | Why views stall at sites that have power, beside a cut |
 | [last-resort](last-resort.md) | A rung of 1/32 lies outside the ladder, and is fetched only in place of a stall |
-| [insurance](insurance.md) | Without one, a view in a jam fetches the lowest rung first. Doing so in any crowd cost the worst evening more than it spared |
+| [insurance](insurance.md) | Without one, a view fetches the lowest rung first in a crowd that the radio can't carry. Doing so in smaller crowds cost more than it spared |
 | [starved-sites](starved-sites.md) | A jam's last stalls are at a few crowded sites with a weak signal, so a view brings the last resort for its stay there |
 | [queue-places](queue-places.md) | A crowd's relays filled a site's queue and kept the radio from sending its copies, so they get only part of it |
 | [pacing](pacing.md) | The origin paces a full district's cellular by a horizon, which gains little by itself |

@@ -5,7 +5,11 @@ A title with no [last resort](last-resort.md) still stalls in a jam or a crowd's
 the sites that kept their power relayed more bytes of better rungs than of the lowest, and two fifths of what was played in the dark was the full picture. Views held minutes of it, with holes that they expected to fill on the way.
 
 ## The choice
-A view that is *exposed* bids 3, which is above any better rung's price, for the lowest rung of all that it lacks of the next 1,000 s. It counts on no copy ahead. This replaces the cushion of 400 s that a warned view fetched before a jam.
+A view is *exposed* in or before a crowd whose lowest rung would overfill a radio at its peak rate, which takes 200 tablets, and before the dark where cellular is failing. It then bids 2.5 for the lowest rung of what it lacks of the next 600 s.
+Among 100 tablets it stays exposed, and bids 10 for 900 s. A relay's bid is weighed by the chance that no copy is met. [That was the third rule](#the-crowd-travels). The sections before it are of the first two.
+
+## The first rule
+An exposed view bid 3, which is above any better rung's price, for the lowest rung of all that it lacked of the next 1,000 s. It counted on no copy ahead. This replaced the cushion of 400 s that a warned view fetched before a jam.
 
 | loss; stall, one run each | jam 2 | cut 2 | cut 3 |
 | --- | --- | --- | --- |
@@ -16,7 +20,7 @@ A view that is *exposed* bids 3, which is above any better rung's price, for the
 | and a bid of 3, whatever the copies | 0.611; 0.63% | 0.539; 1.92% | |
 | that in crowds of 55, and before any dark stretch | | 0.537; 2.06% | 0.485; 0.17% |
 | in crowds of 70, or of 40 with a sign of trouble | 0.609; 0.75% | 0.536; 2.34% | 0.480; 0.25% |
-| **as built:** only in crowds of 40 with a sign of trouble | 0.639; 2.35% | | 0.486; 1.29% |
+| **the second rule:** only in crowds of 40 with a sign of trouble | 0.639; 2.35% | | 0.486; 1.29% |
 | only in crowds of 70 with one | 0.641; 2.56% | | 0.495; 1.73% |
 
 The last two rows are of a later build. With crowds of 70, jam 3 went from 0.580 and 2.25% to 0.588 and 0.27%. A horizon of 900 s stalled as little as one of 1,500, and lost 0.003 less.
@@ -77,7 +81,7 @@ and [covering the weakest sites](starved-sites.md#what-failed) with the lowest r
 ## The whole city again
 Seed 1, one run each, with the queue's places and a bid of 6 for 600 s. The referee agreed with the jam, and has not read the worst evening.
 
-| loss; stall; worst 1% | with no insurance, on an earlier build | now | the aim |
+| loss; stall; worst 1% | with no insurance, on an earlier build | the second rule | the aim |
 | --- | --- | --- | --- |
 | unseen jam | 0.324; 0.61%; 190 s | 0.341; 0.49%; 161 s | 0.33; 0.3% |
 | worst evening | 0.521; 2.0%; 425 s | 0.526; 1.64%; 363 s | 0.53; 0.7% |
@@ -89,3 +93,55 @@ The city loses 0.04 more than that in its first minutes, before anything stalls.
 
 So a crowd of 40 in a full district is too weak a sign. The next trial should expose a view only on the way into sites of over about 150 tablets, or into the dark, and then for the whole crossing.
 It needs a town with one swamped district and several that are only full. Ours had one district, and so could not show this.
+
+## The crowd travels
+We had taken the swamp for a place. The contacts show a platoon of about 3,400 vehicles, which gathers from the tenth minute and then crawls along one road. It covers a dozen sites at a time, with 250 to 600 vehicles each. Behind it they have 60 to 100 again.
+So the sites ahead of a member look harmless, and those ahead of a follower look swamped, though it never gets there.
+
+| Mbps, from the whole city's log | |
+| --- | --- |
+| the platoon's 2,800 views need, in the lowest rung | 2,100 |
+| a swamped site sends: placed lowest rung; relayed; better rungs | 47; 20; 5 |
+| so the 11 most crowded ones, in the lowest rung | 740 |
+| the district's cellular | 950 |
+
+The rest, about a fifth, must come from the platoon's edges, from what is in hand, or stall. The median member has 160 s in hand as the jam closes, and under 40 s ten minutes later.
+
+### A cut-out
+We kept the whole city's sites and placement, and only the 8,064 vehicles that are in that district between 1,000 and 1,550 s. Busy backhauls elsewhere were cut to those vehicles' share, but not below half, and cellular's price was held at 1.5.
+A run takes 500 processor seconds, for 5,500. With no insurance the district stalled 6.0%, much as in the whole city. [The switches](insurance-trials.diff) are kept. One run each:
+
+| exposed at a crowd of | bid; seconds | loss; stall |
+| --- | --- | --- |
+| never | | 0.661; 3.87% |
+| 140 | 6; 600 | 0.610; 1.87% |
+| 140, with relays weighed by the chance of no copy | 10; 900 | 0.595; 1.26% |
+| that, and no better rung while exposed | 10; 900 | 0.636; 0.72% |
+| 100, weighed, and only the two lowest rungs | 10; 900 | 0.654; 0.11% |
+| 170, weighed | 10; 900 | 0.658; 3.15% |
+| 170, weighed | 20; 1,500 | 0.671; 3.34% |
+| 170, weighed, and only the two lowest rungs | 10; 900 | 0.699; 2.83% |
+| 200 and then down to 100, weighed | 10; 900 | 0.662; 3.22% |
+| that, and only the two lowest rungs | 10; 900 | 0.710; 2.94% |
+
+A crowd of 140 is seen two minutes sooner there than one of 170, and those minutes are nearly all of the gain. Barring better rungs costs 0.04 to 0.05, so we left it out. On a shorter cut-out the second rule did worse than none: 0.564 and 0.94%, for 0.543 and 0.83%.
+
+The whole city's crowds are larger on the way in. By its contacts, a limit of 200 there warns the platoon sooner than 140 does in the cut-out, and exposes 3% of the other views where 140 exposes 10%. So we expected a third of the stall.
+
+### The whole jam
+Seed 1, one run each. The limit of 200 and the two bids were chosen from this seed's contacts and logs, so it is not a clean test.
+
+| | loss | stall | worst 1% |
+| --- | --- | --- | --- |
+| no insurance, on an earlier build | 0.324 | 0.61% | 190 s |
+| the second rule | 0.341 | 0.49% | 161 s |
+| a crowd of 200, and 10 for 900 s wherever exposed | 0.331 | 0.42% | 142 s |
+| **as built:** that among 100 tablets, and elsewhere 2.5 for 600 s | 0.322 | 0.43% | 144 s |
+| the aim | 0.33 | 0.3% | |
+
+The referee agreed with the last run. Today's build has not been run with no insurance, so part of the gain over the first row may be [the queue's](queue-places.md).
+
+The cut-out misled us too. Its roads into the jam were half empty, so a warned view could load up. In the whole city three quarters of the platoon already play the lowest rung ten minutes before, and no bid buys them more.
+Those who could load up were its followers. They relayed 950 Mbps of the lowest rung, for 270 in a cut-out with no insurance, and spared the district next to no cellular. A bid just under the price of a full backhaul took 0.009 off the city's loss, for 0.01 points of stall.
+
+**The stall misses its aim,** and we don't expect a bid to reach it. What is short is copies of the lowest rung on the platoon's road: an announced jam stalls 0.17%. The next thing to try is to place them there within minutes, by the bulletin.
