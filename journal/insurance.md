@@ -124,7 +124,7 @@ A run takes 500 processor seconds, for 5,500. With no insurance the district sta
 | 200 and then down to 100, weighed | 10; 900 | 0.662; 3.22% |
 | that, and only the two lowest rungs | 10; 900 | 0.710; 2.94% |
 
-A crowd of 140 is seen two minutes sooner there than one of 170, and those minutes are nearly all of the gain. Barring better rungs costs 0.04 to 0.05, so we left it out. On a shorter cut-out the second rule did worse than none: 0.564 and 0.94%, for 0.543 and 0.83%.
+A crowd of 140 is seen there before the platoon has gathered, and we take that head start for most of the gain. Barring better rungs costs 0.04 to 0.05, so we left it out. On a shorter cut-out the second rule did worse than none: 0.564 and 0.94%, for 0.543 and 0.83%.
 
 The whole city's crowds are larger on the way in. By its contacts, a limit of 200 there warns the platoon sooner than 140 does in the cut-out, and exposes 3% of the other views where 140 exposes 10%. So we expected a third of the stall.
 
@@ -142,6 +142,6 @@ Seed 1, one run each. The limit of 200 and the two bids were chosen from this se
 The referee agreed with the last run. Today's build has not been run with no insurance, so part of the gain over the first row may be [the queue's](queue-places.md).
 
 The cut-out misled us too. Its roads into the jam were half empty, so a warned view could load up. In the whole city three quarters of the platoon already play the lowest rung ten minutes before, and no bid buys them more.
-Those who could load up were its followers. They relayed 950 Mbps of the lowest rung, for 270 in a cut-out with no insurance, and spared the district next to no cellular. A bid just under the price of a full backhaul took 0.009 off the city's loss, for 0.01 points of stall.
+Those who could load up were the district's other views, which follow or meet it. They relayed 950 Mbps of the lowest rung, for 270 in a cut-out with no insurance, and spared the district next to no cellular. A bid just under the price of a full backhaul, for fewer seconds, took 0.009 off the city's loss, for 0.01 points of stall.
 
 **The stall misses its aim,** and we don't expect a bid to reach it. What is short is copies of the lowest rung on the platoon's road: an announced jam stalls 0.17%. The next thing to try is to place them there within minutes, by the bulletin.
