@@ -233,7 +233,7 @@ Begin with [the choice of design](00-reading-and-design.md), and [where the time
 | [unscaled-run](unscaled-run.md) | The shipped programs showed that vehicles leave without a word |
 | [rough-links](rough-links.md) | One emulator gives the unscaled drill lost packets, round trips and NAT |
 | [worst-evening](worst-evening.md) | At 12,000 real processes the simulator is right about viewers |
-| [thousand-sites](thousand-sites.md) | The shipped programs on a thousand sites, over rough links |
+| [thousand-sites](thousand-sites.md) | Real neighbours carry 28% of the relays, where the simulator says 52% |
 | [where-the-time-goes](where-the-time-goes.md) | The evening's tail is the busiest tenth of the sites, and real views were slow to open |
 | [broken-admissions](broken-admissions.md) | Late verdicts came from starved processes, and broken admissions from the cut |
 | [four-times](four-times.md) | Service holds at four times the city |
