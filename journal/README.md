@@ -250,6 +250,8 @@ Begin with [the choice of design](00-reading-and-design.md), and [where the time
 | [seventh-check](seventh-check.md) | The same, with leases, buckets and embargoes |
 | [eighth-check](eighth-check.md) | Twelve recorded runs, with fewer allowances |
 | [ninth-check](ninth-check.md) | Twelve more, with 674 faults and 4.8 million checks |
+| [promises-listed](promises-listed.md) | What the brief and the manual promise, and which run tried each |
+| [last-check](last-check.md) | Twelve recorded runs with restores, seats and an upgrade, and two faults that they led to |
 | [embargo-check](embargo-check.md) | Half an hour's attempt on an embargo |
 | [withheld-check](withheld-check.md) | Two checks under faults and restores, and the cases in which a barred film played |
 | [withheld-heirs](withheld-heirs.md) | A restored origin makes a lost version again, so a purge of old details loses no film; and the leaks after trials and horizons |

@@ -20,6 +20,8 @@ The origin renumbers its manifest, checks every track against those, and drops a
 **Our first draft never started**, with three nodes and a copy of the list in node 1's folder. The nodes pass that list on, each merges it before it serves, and none's store answers until then. One node alone can't show it, and real processes did.
 Such a node now merges the revocations first and the rest once it serves, and lets no view begin in between.
 
+[A later check](last-check.md#what-was-found-and-fixed) found that this crashed a serving node, and missed a publish before the hand-back.
+
 Limits: a `last-resort` before the hand-back takes the lost number, and is purged with its original. A title whose manifest is lost, or whose first track has changed, is deleted as before. The model test has no heirs, since it has no manifests.
 
 ## The second reading
