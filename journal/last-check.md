@@ -32,6 +32,7 @@ Three runs shared three or five cores of a busy machine. So the kernel's count o
 | | 3 | a bucket, an outside etcd, faults of sites | 34 | | 136,476 | 5 |
 
 That is 489 faults, the upgrades' restarts among them, and 1,088,087 checks. None of 1,420 tries at a closed or age-barred film began in the restore runs, 817 of them after a restore. A change of details lost no film in 85 cases, 50 of them with a purge.
+The four restore runs were then given another seed and 400 s in place of 220. With 319 more faults and 31 restores, none of 109,989 checks failed.
 
 | failed | what happened | verdict |
 | --- | --- | --- |
