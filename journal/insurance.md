@@ -145,3 +145,16 @@ The cut-out misled us too. Its roads into the jam were half empty, so a warned v
 Those who could load up were the district's other views, which follow or meet it. They relayed 950 Mbps of the lowest rung, for 270 in a cut-out with no insurance, and spared the district next to no cellular. A bid just under the price of a full backhaul, for fewer seconds, took 0.009 off the city's loss, for 0.01 points of stall.
 
 **The stall misses its aim,** and we don't expect a bid to reach it. What is short is copies of the lowest rung on the platoon's road: an announced jam stalls 0.17%. The next thing to try is to place them there within minutes, by the bulletin.
+
+### The worst evening
+Seed 1, one run. The referee agreed, and found nothing impossible.
+
+| | loss | stall | worst 1% |
+| --- | --- | --- | --- |
+| no insurance, on an earlier build | 0.521 | 2.0% | 425 s |
+| the second rule | 0.526 | 1.64% | 363 s |
+| **as built** | 0.513 | 1.60% | 356 s |
+| the aim | 0.53 | 0.7% | |
+
+The platoon's district stalls 19% as before, and the next 3%. Its sites go dark in the 19th minute, when about 5,000 vehicles are there, and its cellular carries the lowest rung for 1,270.
+Only a smaller rung closes such a gap, which is what [the last resort](last-resort.md) is.
