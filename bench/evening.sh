@@ -3,7 +3,7 @@
 #
 #   evening.sh clean|rough SEED FOLDER [FLAGS OF roadside drill]
 #
-# It needs what an unscaled drill does, and the three programs in one folder on PATH. FOLDER should be in memory, with 1 GB for each site.
+# It needs what an unscaled drill does, and the three programs in one folder on PATH. FOLDER should be in memory, with 1.2 GB for each site.
 # SITES sets the town's size. "--programs DIR" runs an earlier release in the same town.
 set -euo pipefail
 links=$1 seed=$2 work=$3

@@ -101,6 +101,7 @@ Begin with [the choice of design](00-reading-and-design.md), and [where the time
 | [neighbours](neighbours.md) | Relays come from neighbours, found by a sample of each lane's ranking |
 | [neighbours-on-real-links](neighbours-on-real-links.md) | Sites measure their uplinks and reach, and those behind NAT call back |
 | [town-gap](town-gap.md) | Why real processes lose more than the simulator: slow starts taken for slow links, and backhauls that are not kept full |
+| [shipped-evenings](shipped-evenings.md) | Worst evenings with 3 MB chunks on rough links: three faults, the gap to the simulator, and six changes that did not close it |
 | [packet-size](packet-size.md) | A site finds a backhaul that drops large packets, and works within it |
 | [look-ups-back-off](look-ups-back-off.md) | Each repeat cost a starved origin three handshakes. Rests make that milder, and the origin must do the rest |
 | [roaming](roaming.md) | Deleting the neighbour entry took a roam from 27 s to 1.15 |
