@@ -76,4 +76,6 @@ A floor of 1.3 times the rate, with no dips, gained 0.02 and 0.03 on the rows of
 
 ## What is left
 
+**The aim is missed by a little.** At ec5458b7 a first set of three runs gave 0.80, and twelve more 0.84. All fifteen have a median of 0.84, and range from 0.70 to 0.92.
+
 A run of 24 s loses 0.5 s before its first byte, and as much in slow start. The running pull still shares the link with the next. One connection for all pulls, whose streams have `link`'s credit, remains the design that would end that.

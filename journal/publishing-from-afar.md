@@ -61,3 +61,6 @@ Before the first byte pass 3.5 s, of which 2.5 are the round trips of look-ups a
 
 One more thing showed. The publisher sent 1.19 GB for 0.96, and 0.98 with CUBIC alone and no lanes. Many links in one queue of 50 ms overflow it, probably take those losses for stray ones, and go over to BBR.
 That cost no time here, since packets were mostly dropped before they had used a link, but it would be hard on other traffic in the same queue.
+
+At ec5458b7, three runs of six titles at 500 Mbps got 0.64, 0.64 and 0.65 of plain TCP, and healing 0.83, 0.88 and 0.91. They had three cores, and the emulator was late with 5 to 6% of its packets.
+Six titles spread the start and the end over less than eight did, so this is no sign of a fall.

@@ -95,6 +95,15 @@ Shares of the better of one BBR connection and eight CUBIC ones, as medians of t
 
 The rough town lost 0.24 with the radio's part alone, and 0.18 with the backhaul's too. Both are one seed, and the emulator was late with 0.8 to 0.9% of their packets, which makes them too gloomy. Two runs in which it was late with 4% and 12% lost 0.25 and 0.34. The clean town lost 0.080, as before, though neighbours gave 46% for 10%. Where the rest is lost was not found.
 
+## Measured again
+
+[The manual](../docs/performance/access-point.md) has all rows at ec5458b7. With five tablets at 1% loss, the verdicts' p99 was 62 to 98 ms in five runs, with no change to the code, so the 151 above was probably the busy machine's.
+Fades of 100 ms, and round trips of 90 to 100 ms, can't give 100 ms. Nothing was tried for the further 100 to 200 ms that they take.
+
+A router's processor time is higher than the manual had it before this sending: 4.7 ms a MB for 3.0, while nginx took 2.8 for 2.5. Where the processor is the limit, that shows. 570 tablets on a tenth of a core got 53 to 102 Mbps for 111,
+and 125 for 143 on a quarter with a release, whose peak memory went from 56 MB to 63 and 64. The two programs were not run in turn, and the cause was not looked for.
+[Keeping pulls](far-relays.md) does not explain the memory: b689bdcf, which keeps none, took 66 MB in one run, and sent 130 Mbps. In 32 bits from the disk, three runs got 100 to 102 Mbps where [one had got 127](one-pass.md#results).
+
 ## What is left
 
 - Where several tablets share one queue and take turns, verdicts can pass 100 ms. Real Wi-Fi has a queue for each.
