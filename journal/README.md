@@ -225,8 +225,6 @@ Begin with [the choice of design](00-reading-and-design.md), and [where the time
 | [simulator-charges](simulator-charges.md) | Two things that the simulator got for free |
 | [account](account.md) | The simulator says where airtime and backhaul went |
 | [last-resort-in-scenarios](last-resort-in-scenarios.md) | A rung of 1/32 all but ends a jam's stalls, and costs the usual evening a tenth |
-| [last-resort-in-scenarios](last-resort-in-scenarios.md) | A rung of 1/32 takes the stall out of a jam, and costs the usual evening a tenth more loss |
-| [account](account.md) | Each byte of airtime and backhaul is counted by what became of it |
 | [checker](checker.md) | A rule for each promise, in place of a search for a linear order |
 | [shaping](shaping.md) | Drills shape their own sockets, and need no root |
 | [drill-set-up](drill-set-up.md) | A depot on each machine brings a thousand sites to time 0 |
@@ -239,6 +237,7 @@ Begin with [the choice of design](00-reading-and-design.md), and [where the time
 | [broken-admissions](broken-admissions.md) | Late verdicts came from starved processes, and broken admissions from the cut |
 | [four-times](four-times.md) | Service holds at four times the city |
 | [cost-of-fixes](cost-of-fixes.md) | What a round of fixes cost in speed |
+| [against-release-5](against-release-5.md) | This release beside the last and the first: far better on rough links, and 2% better in the simulated city |
 | [earlier-figures](earlier-figures.md) | The city's figures of earlier releases |
 | [earlier-rollouts](earlier-rollouts.md) | Their figures for release and repair |
 | [earlier-drills](earlier-drills.md) | Their drills |
@@ -265,7 +264,6 @@ Begin with [the choice of design](00-reading-and-design.md), and [where the time
 | [strict-again](strict-again.md) | Eased tests were made strict again, and one had hidden a bug |
 | [second-reading-of-tests](second-reading-of-tests.md) | A second reading of those |
 | [third-reading-of-tests](third-reading-of-tests.md) | Planted faults found gaps in the tests of the one list, and a lost check hid a bug |
-| [third-reading-of-tests](third-reading-of-tests.md) | Fifty planted faults showed where the new tests had less cover |
 | [fourth-reading-of-tests](fourth-reading-of-tests.md) | Deleted mechanisms had taken three behaviours with them |
 | [virtual-time-check](virtual-time-check.md) | Of 36 planted faults, tests in virtual time had lost three, and a lock held across a write could hang them. Of 113 in the tablet, they had lost four slow system calls |
 | [last-changes-read](last-changes-read.md) | A reader of the last changes found six bugs, and no title was lost under faults on far links |
