@@ -4,7 +4,7 @@ Release 5 is aa21c153, and the first working version is 2bed77a. **The gain is o
 
 ## The real programs
 
-Each entry has the method. Release 5 ran in turn with today's programs only on the worst evenings. Its small town is from an earlier day's runs, on a quieter machine.
+Each entry has the method. Release 5 ran in turn with today's programs only on the worst evenings. Its small town is from earlier runs, on a quieter machine.
 
 | viewing loss | release 5 | now | the aim |
 | --- | --- | --- | --- |
@@ -18,7 +18,7 @@ The first version has no ladder, and no separate programs for sites and tablets,
 
 ## The whole city, simulated
 
-One run each, by each release's own simulator. Only seed 1 was tuned on. The short rides have a median of five minutes, and forecasts with an error of 0.9 in place of 0.6.
+One run each, by each release's own simulator. Nothing was tuned on the second and third cities. The short rides have a median of five minutes, and forecasts with an error of 0.9 in place of 0.6.
 
 | loss; late; egress | release 5 | now | less loss |
 | --- | --- | --- | --- |
