@@ -78,7 +78,7 @@ The leader's death, at 360 s, does not stand out: that minute's slowest 1% of st
 
 All 14 violations were waits of 1.26 to 1.44 s within five seconds, by tablets on one machine, which was stalled for 1.5 s or more around each.
 
-I did not run it again with larger voters. No larger machines could be joined to these, and too few core-hours were left for another run.
+I did not run it again with larger voters. We had no larger machines, and no means for another run of this size.
 
 ## Why a pull goes to the origin
 
