@@ -19,13 +19,13 @@ Release 5 is aa21c153. Its three programs ran under today's drill, by `--program
 
 | | release 5, clean | now, clean | release 5, rough | now, rough |
 | --- | --- | --- | --- | --- |
-| stall, % | 0.14, 0.08, 0.09 | 0.29, 0.18, 0.09 | 0.11, none, 0.05 | 0.40, 0.16, 0.13 |
-| median start, s | 1.20, 1.23, 1.10 | 1.44, 1.46, 1.20 | 1.10, none, 0.99 | 1.58, 1.39, 1.03 |
-| cellular load | 0.112, 0.105, 0.217 | 0.129, 0.127, 0.236 | 0.133, none, 0.175 | 0.139, 0.132, 0.269 |
-| broken admissions, % | 3.0, 3.7, 4.8 | 4.4, 3.4, 5.5 | 8.2, none, 10.9 | 5.4, 7.2, 10.2 |
-| verdicts over 0.35 s, % | 0.04, 0.10, 0.07 | 0.38, 0.27, 0.16 | 0.45, none, 0.39 | 0.25, 0.28, 0.24 |
+| stall, % | 0.14, 0.08, 0.09 | 0.29, 0.18, 0.09 | 0.11, 0.10, 0.05 | 0.40, 0.16, 0.13 |
+| median start, s | 1.20, 1.23, 1.10 | 1.44, 1.46, 1.20 | 1.10, 1.04, 0.99 | 1.58, 1.39, 1.03 |
+| cellular load | 0.112, 0.105, 0.217 | 0.129, 0.127, 0.236 | 0.133, 0.116, 0.175 | 0.139, 0.132, 0.269 |
+| broken admissions, % | 3.0, 3.7, 4.8 | 4.4, 3.4, 5.5 | 8.2, 7.6, 10.9 | 5.4, 7.2, 10.2 |
+| verdicts over 0.35 s, % | 0.04, 0.10, 0.07 | 0.38, 0.27, 0.16 | 0.45, 0.28, 0.39 | 0.25, 0.28, 0.24 |
 
-"None" is a run that I cut off at 480 s, to fit the time. On rough links the loss has fallen from 0.92 to 0.53. **On clean links it has barely moved, and stalls, starts and slow verdicts are worse.** I did not trace why.
+Release 5's second rough run was cut off at 480 s, since its set-up is slow. The figures are from running it again by itself, on seven cores of another machine. On rough links the loss has fallen from 0.92 to 0.53. **On clean links it has barely moved, and stalls, starts and slow verdicts are worse.** I did not trace why.
 Today's pairs took 1.3 times the processor time, the emulator's included. On rough links their radios carried three to four times the bytes.
 
 The first working version, 2bed77a, can't run this: it has no ladder, and no separate programs for sites and tablets. [Its only comparison](earlier-drills.md#against-v010) is an early one with small chunks.
