@@ -25,7 +25,7 @@ func TestTriageTakesACrowdAndTwoSignsOfTrouble(t *testing.T) {
 func requireTriage(t *testing.T, tracks []*chunk.Track) {
 	strained := func(s *scene) { s.here.Strain = 0.3 }
 	full := func(s *scene) { s.here.Slowdown, s.here.CellularSamples = 1.2, 40 }
-	warned := func(s *scene) { s.crawlAhead(150, 50) }
+	warned := func(s *scene) { s.crawlAhead(200, 50) }
 	rung := func(crowd float32, changes ...func(*scene)) int {
 		s := newScene(tracks, idle, 30)
 		s.here.Crowd = crowd
