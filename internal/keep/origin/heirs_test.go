@@ -135,9 +135,8 @@ func TestAPublishBeforeTheHandBackLosesNoFilmToAPurgeOfOldDetails(t *testing.T) 
 	})
 }
 
-// restoreWithACopyOfTheList leaves three nodes stopped. The list has purged a title, and the old details of a film.
-func restoreWithACopyOfTheList(t *testing.T) *origintest.Cluster {
-	c, saved := origintest.Start(t, 3, nil), t.TempDir()
+// saveAndThenPurge backs two titles up, and then purges one and the old details of the other. It waits until a node has stored that.
+func saveAndThenPurge(t *testing.T, c *origintest.Cluster, saved string, node int) {
 	describe(c, "film", 12, "old")
 	describe(c, "purged", 12, "old")
 	save(t, c, saved)
@@ -146,7 +145,13 @@ func restoreWithACopyOfTheList(t *testing.T) *origintest.Cluster {
 	require.NoError(t, err)
 	purge(t, c, "purged")
 	require.NoError(t, c.Operator.Revoke(t.Context(), originapi.Subject{Role: trust.RoleTablet, Name: "last"}))
-	awaitStored(c, 0, aim{files: "withheld", text: "tablet/last"})
+	awaitStored(c, node, aim{files: "withheld", text: "tablet/last"})
+}
+
+// restoreWithACopyOfTheList leaves three nodes stopped. The list has purged a title, and the old details of a film.
+func restoreWithACopyOfTheList(t *testing.T) *origintest.Cluster {
+	c, saved := origintest.Start(t, 3, nil), t.TempDir()
+	saveAndThenPurge(t, c, saved, 0)
 	c.Stop(0, 1, 2)
 	list, err := os.ReadFile(filepath.Join(c.Configs[0].Dir, "withheld"))
 	require.NoError(t, err)
@@ -204,18 +209,10 @@ func TestANodeThatOnlyServesHandsBackAFilmWhoseOldDetailsArePurged(t *testing.T)
 	origintest.InVirtualTime(t, func(t *testing.T) {
 		c, saved := origintest.Start(t, 1, nil), t.TempDir()
 		server, _ := c.AddServer()
-		describe(c, "film", 12, "old")
-		describe(c, "purged", 12, "old")
-		save(t, c, saved)
-		describe(c, "film", 12, "new")
-		_, err := c.Operator.Purge(t.Context(), "film")
-		require.NoError(t, err)
-		purge(t, c, "purged")
-		require.NoError(t, c.Operator.Revoke(t.Context(), originapi.Subject{Role: trust.RoleTablet, Name: "last"}))
-		awaitStored(c, server, aim{files: "withheld", text: "tablet/last"})
+		saveAndThenPurge(t, c, saved, server)
 		c.Stop(0, server)
 		require.NoError(t, os.RemoveAll(c.Configs[0].Dir))
-		_, err = origin.Restore(t.Context(), saved, c.Configs[0].Storage, c.Authority.Bundle)
+		_, err := origin.Restore(t.Context(), saved, c.Configs[0].Storage, c.Authority.Bundle)
 		require.NoError(t, err)
 		c.Start(0)
 		c.Start(server)
