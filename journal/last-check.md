@@ -2,7 +2,7 @@
 
 A model that wrote none of the product recorded clients while nodes failed under load, and held the record to [the list of promises](promises-listed.md). It found two faults and wrote their fixes, which [a second model read](last-changes-read.md). The last pass ran the programs of `make dist` at 2301c0aa.
 
-It showed no wrong byte, stale answer, lost title or barred film. The one miss is slow verdicts on rough links, which is a known issue.
+It showed no wrong byte, stale answer, lost title or barred film. The misses are slow verdicts on rough links, and brief outages that the history lacks. Both are known issues.
 
 ## The method
 
@@ -37,7 +37,7 @@ The four restore runs were then given another seed and 400 s in place of 220. Wi
 | failed | what happened | verdict |
 | --- | --- | --- |
 | 5 | A verdict for a caller with no pass took 0.9 to 1.2 s, during a fault of the origin | It may wait 750 ms. Each site also waited 0.5 to 1.1 s for a processor around then, and four lose 2% of their packets |
-| 6 | A site was down for about a second or less, and the history has no outage | Sites are looked at every 2 s. The manual now says so |
+| 6 | A site was down for about a second or less, and the history has no outage | Sites are looked at every 2 s. It is an open bug, with a test. The mend is to note an outage where the site is declared down |
 | 1 | A log had the word "panicked" | A voter had found its damaged metadata, and caught up |
 | 1 | A tablet of release 5 answered a waiting request with 503 as it was stopped, and our player gave up | The player now asks again, as hls.js does. In the second run that happened three times, and all three views went on |
 
