@@ -13,6 +13,7 @@ Each entry has the method. Release 5 ran in turn with today's programs only on t
 | [worst evenings](shipped-evenings.md#against-release-5), rough links | 0.92 | 0.53 | 0.015 over the simulator's 0.40 |
 | clean links | 0.485 | 0.467 | |
 
+By seed, release 5's worst evenings lost 0.929, 0.916 and 0.903 on rough links, and 0.541, 0.446 and 0.467 on clean ones. Its second rough one ran out of time, and was run again on another machine.
 On those clean worst evenings today's programs stall more and start later than release 5's, and we don't know why. Release 5 was not run at [a thousand sites](thousand-sites.md).
 The first version has no ladder, and no separate programs for sites and tablets, so it can run none of these.
 
