@@ -63,7 +63,7 @@ func mendCommand() *cobra.Command {
 
 func restoreCommand() *cobra.Command {
 	cmd := &cobra.Command{
-		Use:   "restore DIR",
+		Use:   "restore DIR --replace|--trial",
 		Short: "Prepare a new origin from a backup",
 		Long: "Fill node 1's new --data folder from the backup in DIR. Then start that node, and the others on empty\n" +
 			"folders. The new origin may have other addresses, another number of nodes, or another kind of store.\n\n" +
@@ -74,12 +74,16 @@ func restoreCommand() *cobra.Command {
 	var snapshot string
 	cmd.Flags().StringVar(&snapshot, "snapshot", "", "the `file` within DIR of an earlier snapshot to take, such as snapshots/NAME (default: the latest)")
 	trial := cmd.Flags().Bool("trial", false, "practise: found another cluster, which the origin in service and its access points ignore")
+	replace := cmd.Flags().Bool("replace", false, "replace the origin in service, which stops once a device has reached both")
+	cmd.PreRunE = func(*cobra.Command, []string) error {
+		if *trial == *replace {
+			return errors.New("give either --trial, to practise beside the origin in service, or --replace, to take its place for good")
+		}
+		return nil
+	}
 	refound(cmd, func(r origin.Refounding, args []string) (string, error) {
 		r.Trial = *trial
 		era, err := r.Restore(cmd.Context(), args[0], snapshot)
-		if err == nil && !r.Trial {
-			r.Tell("this replaces the origin in service, which stops once a device has reached both. To practise, restore into another folder with --trial")
-		}
 		return readyAsFirst(r, era), err
 	})
 	cmd.MarkFlagsMutuallyExclusive("trial", "take-bucket")

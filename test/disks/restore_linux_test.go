@@ -23,7 +23,7 @@ func TestEachKindOfFileThatARestoreWrites(t *testing.T) {
 		node.kill()
 		require.NoError(t, os.RemoveAll(w.folder(node.name)))
 	}
-	w.run("restore", "saved", "--data", w.folder("survey"))
+	w.run("restore", "saved", "--replace", "--data", w.folder("survey"))
 	kinds := w.disk.kindsIn("survey")
 	require.Contains(t, kinds, stagedCatalogue)
 	t.Log(kinds)
@@ -37,7 +37,7 @@ func TestEachKindOfFileThatARestoreWrites(t *testing.T) {
 	}
 	for _, f := range []fault{fail, hang} {
 		wipe()
-		w.run("restore", "saved", "--data", w.folder(node.name))
+		w.run("restore", "saved", "--replace", "--data", w.folder(node.name))
 		w.startWithoutTheStaged(node, f)
 		w.await(func() error { return readAt(node.name)(w, "film") })
 		require.Contains(t, w.run("titles"), "film")
@@ -50,7 +50,7 @@ const stagedCatalogue = "restore.cbor"
 func (w *town) restoreDespite(node *daemon, kind string, f fault) {
 	ctx, cancel := context.WithTimeout(w.Context(), answerLimit)
 	defer cancel()
-	restore := []string{"restore", "saved", "--data", w.folder(node.name)}
+	restore := []string{"restore", "saved", "--replace", "--data", w.folder(node.name)}
 	mend := w.spoil(node.name, kind, f)
 	said, err := w.command(ctx, restore...).CombinedOutput()
 	mend()

@@ -60,7 +60,7 @@ func (w *town) backUpTwice() {
 }
 
 func (w *town) restoring(backup, folder string) []string {
-	return slices.Concat([]string{"restore", backup, "--data", w.folder(folder)}, w.voterFlags)
+	return slices.Concat([]string{"restore", backup, "--replace", "--data", w.folder(folder)}, w.voterFlags)
 }
 
 // restoreFrom gives what a restore says, and how it ends.
