@@ -66,7 +66,8 @@ type phone struct {
 func (b *box) phone(address string) *phone { return &phone{box: b, address: address} }
 
 func (p *phone) ask(method, path, body string, header ...string) *httptest.ResponseRecorder {
-	request := httptest.NewRequestWithContext(p.box.w.Context(), method, "http://10.0.0.1:7480"+p.prefix+path, strings.NewReader(body))
+	host := map[bool]string{true: "127.0.0.1:7480", false: "10.0.0.1:7480"}[netip.MustParseAddr(p.address).Unmap().IsLoopback()]
+	request := httptest.NewRequestWithContext(p.box.w.Context(), method, "http://"+host+p.prefix+path, strings.NewReader(body))
 	request.RemoteAddr = netip.AddrPortFrom(netip.MustParseAddr(p.address), 1234).String()
 	for i := 0; i < len(header); i += 2 {
 		request.Header.Set(header[i], header[i+1])
@@ -165,7 +166,7 @@ func TestOnlyTheOperatorReachesTheControls(t *testing.T) {
 		"loopback":                   {address: "127.0.0.1", isOperator: true},
 		"loopback in IPv6":           {address: "::ffff:127.0.0.1", isOperator: true},
 		"the operator's network":     {address: "10.9.0.7", isOperator: true},
-		"itself, through a proxy":    {address: "::1", header: []string{"X-Forwarded-For", "127.0.0.1"}, isOperator: true},
+		"itself, through a proxy":    {address: "::1", header: []string{"X-Forwarded-For", "127.0.0.1"}},
 		"a phone":                    {address: "10.0.0.2"},
 		"the box's own address":      {address: "10.0.0.1"},
 		"a screen on the box":        {address: "127.0.0.1", prefix: "/seats/" + rand.Text()},

@@ -3,6 +3,7 @@ package tablet
 import (
 	"net/http"
 	"net/http/httptest"
+	"net/netip"
 	"strings"
 	"testing"
 
@@ -19,7 +20,8 @@ func TestOtherSitesPagesGetNothingUnlessAllowed(t *testing.T) {
 	w := newWorld(t)
 	w.film(1, 4)
 	const own, app, other = "127.0.0.1:7480", "https://films.example", "http://other.example:7480"
-	r := w.rider(withCellular(w), func(c *Config) { c.AllowOrigins = []string{"https://Films.example:443/", "http://tablet.bus:7480"} })
+	r := w.rider(withCellular(w), func(c *Config) { c.AllowOrigins = []string{"https://Films.example:443/", "http://tablet.bus:7480"} },
+		func(c *Config) { c.Operators = []netip.Prefix{netip.MustParsePrefix("10.0.0.9/32")} })
 	for name, c := range map[string]struct {
 		host, origin, referer, fetched string
 		plays, changes                 bool
@@ -44,7 +46,11 @@ func TestOtherSitesPagesGetNothingUnlessAllowed(t *testing.T) {
 			request, got := httptest.NewRequestWithContext(t.Context(), method, path, strings.NewReader(body)), httptest.NewRecorder()
 			request.Host = c.host
 			request.Header = http.Header{"Origin": {c.origin}, "Referer": {c.referer}, "Sec-Fetch-Site": {c.fetched}, asBrowser[0]: asBrowser[1:]}
-			r.Handler().ServeHTTP(got, fromLoopback(request))
+			request.RemoteAddr = "127.0.0.1:1234"
+			if strings.HasPrefix(name, "its page at") {
+				request.RemoteAddr = "10.0.0.9:1234"
+			}
+			r.Handler().ServeHTTP(got, request)
 			return got
 		}
 		opened := ask(http.MethodGet, TitlePath("film"), "")

@@ -220,8 +220,9 @@ func TitlePath(name string) string { return server.TitlePath(name) }
 // All of a package's URIs are relative, so the redirect keeps a player on one version. Other sites' pages
 // are refused, and so is a Host that is a name: see Config.AllowOrigins.
 //
-// A request from loopback, or from one of Config.Operators, is the operator's, and uses the tablet's own seat. Any other is
-// a passenger's, who gets a seat by a cookie or under /seats/KEY/, and may not use /route, /seats, /readyz or /metrics.
+// A request from loopback, or from one of Config.Operators, is the operator's, and uses the tablet's own seat, unless
+// it shows signs of a proxy. Any other is a passenger's, who gets a seat by a cookie or under /seats/KEY/, and may
+// not use /route, /seats, /readyz or /metrics. Keep the port that serves it off the modem and the roof radio.
 func (t *Tablet) Handler() http.Handler { return t.server.Handler() }
 
 // PassengerHandler is Handler for a port on which nobody is the operator, such as one behind a proxy.

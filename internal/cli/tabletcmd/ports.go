@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"velmora.example/roadside.git/internal/api/wire"
+	"velmora.example/roadside.git/internal/play/cabin"
 	"velmora.example/roadside.git/internal/play/portkeep"
 	"velmora.example/roadside.git/tablet"
 )
@@ -106,19 +107,19 @@ func (p *ports) announce(out io.Writer) {
 	}
 }
 
-func (p *ports) serve(ctx context.Context, group *errgroup.Group, t *tablet.Tablet) {
+func (p *ports) serve(ctx context.Context, group *errgroup.Group, t *tablet.Tablet, uplinks cabin.Uplinks, operators []netip.Prefix) {
 	limits := wire.PlayerLimits()
 	if !tcpAddress(p.plain).Addr().IsLoopback() {
 		limits = wire.PassengerLimits()
 	}
-	group.Go(func() error { return limits.Serve(ctx, p.plain, nil, t.Handler()) })
+	group.Go(func() error { return limits.Serve(ctx, uplinks.Listener(p.plain, operators), nil, t.Handler()) })
 	if p.loopback != nil {
 		group.Go(func() error { return wire.PlayerLimits().Serve(ctx, p.loopback, nil, t.Handler()) })
 	}
 	if p.secure != nil {
 		go p.certificate.follow(ctx)
 		group.Go(func() error {
-			return wire.PassengerLimits().Serve(ctx, p.secure, p.certificate.config(), t.PassengerHandler())
+			return wire.PassengerLimits().Serve(ctx, uplinks.Listener(p.secure, nil), p.certificate.config(), t.PassengerHandler())
 		})
 	}
 }

@@ -20,6 +20,7 @@ import (
 	"velmora.example/roadside.git/internal/cli/wificheck"
 	"velmora.example/roadside.git/internal/media/display"
 	"velmora.example/roadside.git/internal/model/device"
+	"velmora.example/roadside.git/internal/play/cabin"
 	"velmora.example/roadside.git/internal/scenario"
 	"velmora.example/roadside.git/tablet"
 )
@@ -196,6 +197,6 @@ func (f *tabletFlags) run(cmd *cobra.Command) error {
 	open.announce(cmd.OutOrStdout())
 	group, ctx := errgroup.WithContext(cmd.Context())
 	group.Go(func() error { return t.Run(ctx) })
-	open.serve(ctx, group, t)
+	open.serve(ctx, group, t, cabin.Uplinks{Gateway: f.gateway, Origins: f.origins, WiFi: f.wifi, Cellular: f.cellular}, cfg.Operators)
 	return group.Wait()
 }

@@ -6,13 +6,12 @@ import (
 	"net/netip"
 	"regexp"
 	"slices"
-	"strings"
 	"time"
 
 	"velmora.example/roadside.git/internal/api/wire"
 )
 
-// This file alone decides who is asking. The operator is known by address. A passenger is known by a key, which a
+// This file decides who is asking, with proxy.go. The operator is known by address. A passenger is known by a key, which a
 // browser keeps in a cookie, and an app or a fixed screen in its URLs. journal/seats.md has the ways that lost.
 
 const (
@@ -41,30 +40,23 @@ type door func(*http.Request) bool
 
 func nobody(*http.Request) bool { return false }
 
-// proxyHeaders name the client of a proxy.
-var proxyHeaders = []string{"X-Forwarded-For", "X-Real-Ip", "Forwarded"}
-
-// isOperators reports a request from this machine or from one of the operator's networks, unless it is passed on for anybody else.
+// isOperators reports a request that a program on this machine, or on one of the operator's networks, makes for itself.
 func (s *Server) isOperators(r *http.Request) bool {
-	peer, _ := netip.ParseAddrPort(r.RemoteAddr)
-	isWithin := r.RemoteAddr == "" || r.RemoteAddr == "@" // a call by the program itself, or over a Unix socket
-	if !isWithin && !s.isOperatorsAddress(peer.Addr()) {
-		return false
-	}
-	for _, name := range proxyHeaders {
-		for client := range strings.FieldsFuncSeq(strings.Join(r.Header.Values(name), ","), func(c rune) bool { return c == ',' || c == ' ' }) {
-			address, err := netip.ParseAddr(client)
-			if err != nil || !s.isOperatorsAddress(address) {
-				return false
-			}
-		}
-	}
-	return true
+	return s.isFromOperatorsAddress(r) && !namesClient(r) && !isPassedOn(r)
 }
 
-func (s *Server) isOperatorsAddress(address netip.Addr) bool {
-	address = address.Unmap().WithZone("")
-	return address.IsLoopback() || slices.ContainsFunc(s.cfg.Operators, func(p netip.Prefix) bool { return p.Contains(address) })
+func (s *Server) isFromOperatorsAddress(r *http.Request) bool {
+	address := peerOf(r).WithZone("")
+	return r.RemoteAddr == "" || isFromThisMachine(r) || slices.ContainsFunc(s.cfg.Operators, func(p netip.Prefix) bool { return p.Contains(address) })
+}
+
+// isFromThisMachine reports a request over loopback or a Unix socket.
+func isFromThisMachine(r *http.Request) bool { return r.RemoteAddr == "@" || peerOf(r).IsLoopback() }
+
+// peerOf gives the zero address for all that have no IP address, which so count as one.
+func peerOf(r *http.Request) netip.Addr {
+	peer, _ := netip.ParseAddrPort(r.RemoteAddr)
+	return peer.Addr().Unmap()
 }
 
 func cookieName(r *http.Request) string {
@@ -75,8 +67,7 @@ func cookieName(r *http.Request) string {
 }
 
 func (isOperators door) askerOf(r *http.Request) (asker, error) {
-	peer, _ := netip.ParseAddrPort(r.RemoteAddr) // Those without an IP address count as one.
-	who := asker{address: peer.Addr().Unmap(), key: r.PathValue("key")}
+	who := asker{address: peerOf(r), key: r.PathValue("key")}
 	if who.key != "" {
 		if !seatKey.MatchString(who.key) {
 			return who, wire.Errorf(http.StatusBadRequest, "a seat's key is 22 to 64 random letters, digits, - or _, such as a UUID")

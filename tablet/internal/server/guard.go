@@ -83,8 +83,6 @@ func (allowed webOrigins) callerOf(r *http.Request, isOperators bool) caller {
 	page := webOriginOf(address)
 	local := isLoopback(own.host)
 	switch {
-	case r.Header.Get("Sec-Purpose") != "": // Any page can have an address prefetched, which is sent as if it had been typed.
-		return stranger
 	case slices.Contains(allowed, page), fetched == "same-origin", fetched == "none":
 		return trusted
 	case local && (fetched == "same-site" || fetched == "" && page != own && page.host == own.host):
@@ -129,6 +127,8 @@ func (allowed webOrigins) guard(next http.Handler, isOperators door) wire.Handle
 		switch {
 		case !allowed.answersTo(r):
 			return wire.Errorf(http.StatusForbidden, "the tablet doesn't answer to the name %.100q: use its IP address, or see --allow-origin", r.Host)
+		case r.Header.Get("Sec-Purpose") != "": // Any page can have an address loaded ahead, which is sent as if it had been typed.
+			return wire.Errorf(http.StatusForbidden, "the tablet gives nothing ahead of its use")
 		case from == stranger && r.Method == http.MethodGet && r.URL.Path == "/" && !isOperators(r): // A portal or a QR code's site may link to the page.
 		case from == stranger, from == localPage && !onlyPlays(r):
 			return wire.Errorf(http.StatusForbidden, "another site's page may not ask this of the tablet: see --allow-origin")

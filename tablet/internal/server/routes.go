@@ -87,7 +87,7 @@ func (s *Server) endpoints() []endpoint {
 }
 
 // Handler has all the routes, behind the guard against other sites' pages.
-func (s *Server) Handler() http.Handler { return s.handler(s.isOperators) }
+func (s *Server) Handler() http.Handler { return s.refusingSilentProxies(s.handler(s.isOperators)) }
 
 // PassengerHandler takes nobody for the operator.
 func (s *Server) PassengerHandler() http.Handler { return s.handler(nobody) }

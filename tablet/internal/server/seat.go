@@ -11,7 +11,7 @@ import (
 // seatChoices is the body of PUT /seat.
 type seatChoices struct {
 	// AgeLimit is the seat's own, or nil. The operator's holds too.
-	AgeLimit *int `json:"age_limit"`
+	AgeLimit *int `json:"age_limit" wire:"nullable"`
 }
 
 // seatAnswer is that of GET /seat.
