@@ -3,11 +3,13 @@ package cli
 import (
 	"errors"
 	"fmt"
+	"path/filepath"
 
 	"github.com/dustin/go-humanize/english"
 	"github.com/spf13/cobra"
 
 	"velmora.example/roadside.git/internal/api/originapi"
+	"velmora.example/roadside.git/internal/api/trust"
 	"velmora.example/roadside.git/internal/keep/backup"
 	"velmora.example/roadside.git/internal/keep/origin"
 )
@@ -68,12 +70,13 @@ func restoreCommand() *cobra.Command {
 		Long: "Fill node 1's new --data folder from the backup in DIR. Then start that node, and the others on empty\n" +
 			"folders. The new origin may have other addresses, another number of nodes, or another kind of store.\n\n" +
 			"Access points hand back what was revoked, purged, withdrawn, postponed or barred after the backup, and no view\n" +
-			"begins until most have. If a node's folder has survived, copy its file \"withheld\" into the new one too.",
+			"begins until most have. If a node's folder has survived, copy its file \"withheld\" into the new one too.\n\n" +
+			"A trial gets keys of its own, in the folder trial-keys of --data, and opens at once.",
 		Args: cobra.ExactArgs(1),
 	}
 	var snapshot string
 	cmd.Flags().StringVar(&snapshot, "snapshot", "", "the `file` within DIR of an earlier snapshot to take, such as snapshots/NAME (default: the latest)")
-	trial := cmd.Flags().Bool("trial", false, "practise: found another cluster, which the origin in service and its access points ignore")
+	trial := cmd.Flags().Bool("trial", false, "practise: found another cluster with keys of its own, which nothing in service accepts")
 	replace := cmd.Flags().Bool("replace", false, "replace the origin in service, which stops once a device has reached both")
 	cmd.PreRunE = func(*cobra.Command, []string) error {
 		if *trial == *replace {
@@ -84,10 +87,19 @@ func restoreCommand() *cobra.Command {
 	refound(cmd, func(r origin.Refounding, args []string) (string, error) {
 		r.Trial = *trial
 		era, err := r.Restore(cmd.Context(), args[0], snapshot)
+		if r.Trial && era != 0 { // A backup that lacks objects is restored all the same.
+			r.Tell(describeTrial(r.TrialKeys()))
+		}
 		return readyAsFirst(r, era), err
 	})
 	cmd.MarkFlagsMutuallyExclusive("trial", "take-bucket")
 	return cmd
+}
+
+func describeTrial(keys string) string {
+	return fmt.Sprintf("this is a trial, with keys of its own:\n  its nodes take --keys %s\n  its commands take --credential %s\n"+
+		"  its access points and tablets take %s, and folders of their own",
+		filepath.Join(keys, trust.AuthorityFile), filepath.Join(keys, trust.OperatorFile), filepath.Join(keys, trust.BundleFile))
 }
 
 func readyAsFirst(r origin.Refounding, era uint32) string {

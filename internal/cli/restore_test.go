@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"velmora.example/roadside.git/internal/api/trust"
 	"velmora.example/roadside.git/internal/keep/origin/nodefile"
 	"velmora.example/roadside.git/internal/rollout/fleet"
 )
@@ -25,4 +26,25 @@ func TestRestoreMustBeToldWhetherItIsForPractice(t *testing.T) {
 	_, err := run(t, append(restore, "--replace")...)
 	require.NoError(t, err)
 	require.FileExists(t, filepath.Join(data, nodefile.Staged))
+}
+
+func TestATrialNamesItsKeysAndSaysWhatItIs(t *testing.T) {
+	d := newDesk(t, fleet.Config{}.Mount)
+	d.do("backup", d.path("saved"))
+	require.NotContains(t, d.do("status"), "trial")
+	require.NoError(t, d.Authority.Save(d.path("origin.pem")))
+	said, err := run(t, "restore", d.path("saved"), "--trial", "--keys", d.path("origin.pem"), "--data", d.path("practice"))
+	require.NoError(t, err)
+	keys, admin := d.path("practice/trial-keys/origin.pem"), d.path("practice/trial-keys/operator.pem")
+	require.Contains(t, said, "--keys "+keys)
+	require.Contains(t, said, "--credential "+admin)
+
+	d.Stop(0)
+	d.Configs[0].Dir = d.path("practice")
+	d.Configs[0].Authority, err = trust.LoadAuthority(keys)
+	require.NoError(t, err)
+	d.StartAll()
+	said, err = run(t, "status", "--origin", d.Addresses[0], "--credential", admin)
+	require.NoError(t, err)
+	require.Regexp(t, `state +a trial: `, said)
 }

@@ -51,6 +51,9 @@ func (s *Status) Summarise() Headline {
 	if len(troubles) > 0 {
 		h.Text += "; " + strings.Join(troubles, "; ")
 	}
+	if s.Trial {
+		h.Text = "a trial: " + h.Text
+	}
 	return h
 }
 

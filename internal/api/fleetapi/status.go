@@ -38,6 +38,8 @@ type Status struct {
 	Problem string `json:"problem,omitempty"`
 	// HistoryProblem says which nodes can't keep the history, and why. It costs nothing else.
 	HistoryProblem string `json:"history_problem,omitempty"`
+	// Trial is true for a restore for practice.
+	Trial bool `json:"trial,omitzero"`
 	// Awaited names the access points that a restored origin has not heard, while it waits for most and opens no title.
 	Awaited []string `json:"awaited,omitempty"`
 

@@ -76,7 +76,13 @@ type freshKeys struct {
 	rotation ed25519.PrivateKey
 }
 
-func makeGeneration(number int) (fresh freshKeys, err error) {
+// The names of a cluster's first root. Later ones are numbered, since a server tells its clients by name which it accepts.
+const (
+	rootName      = "roadside authority"
+	trialRootName = "roadside trial authority"
+)
+
+func makeGeneration(name string) (fresh freshKeys, err error) {
 	fresh.issuing, err = newKey()
 	if err != nil {
 		return fresh, err
@@ -89,10 +95,6 @@ func makeGeneration(number int) (fresh freshKeys, err error) {
 	rotationKey, fresh.rotation, err = ed25519.GenerateKey(nil)
 	if err != nil {
 		return fresh, err
-	}
-	name := "roadside authority"
-	if number > 1 { // A server tells its clients by name which authorities it accepts.
-		name += " " + strconv.Itoa(number)
 	}
 	template := &x509.Certificate{
 		Subject:   pkix.Name{CommonName: name},
@@ -111,7 +113,7 @@ func (f freshKeys) authority() *Authority {
 
 // NewAuthority makes the keys of a new cluster that is never rotated. Init makes one that can be.
 func NewAuthority() (*Authority, error) {
-	first, err := makeGeneration(1)
+	first, err := makeGeneration(rootName)
 	if err != nil {
 		return nil, err
 	}

@@ -109,6 +109,11 @@ func (b *Bundle) Fingerprint() string {
 	return hex.EncodeToString(sum[:8])
 }
 
+// IsTrial reports keys from InitTrial. No rotation changes it.
+func (b *Bundle) IsTrial() bool {
+	return b.keys().generations[0].root.Subject.CommonName == trialRootName
+}
+
 // KeysID names the cluster's keys together with every step that they have been through.
 func (b *Bundle) KeysID() string { return b.KeysIDAt(b.Step()) }
 

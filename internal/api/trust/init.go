@@ -44,13 +44,18 @@ const unfinishedInit = ".unfinished"
 
 // Init sets up a new cluster's trust in dir: the origin's keys, the one that rotates them, credentials for the operator "admin"
 // and the tablet "first", and the public bundle. It never overwrites a file, and finishes an Init that was interrupted.
-func Init(dir string) (*Authority, error) {
+func Init(dir string) (*Authority, error) { return initNamed(dir, rootName) }
+
+// InitTrial is Init for a restore for practice. Its keys say that they are a trial's.
+func InitTrial(dir string) (*Authority, error) { return initNamed(dir, trialRootName) }
+
+func initNamed(dir, root string) (*Authority, error) {
 	made := filepath.Join(dir, unfinishedInit)
 	_, err := os.Stat(filepath.Join(made, AuthorityFile))
 	if errors.Is(err, fs.ErrNotExist) {
 		err = cmp.Or(checkAbsent(dir, initFiles...), os.RemoveAll(made))
 		if err == nil {
-			err = makeKeys(made)
+			err = makeKeys(made, root)
 		}
 	}
 	if err != nil {
@@ -83,11 +88,11 @@ func checkAbsent(dir string, files ...string) error {
 }
 
 // makeKeys fills a new folder. The origin's keys go last, so they show that it is complete.
-func makeKeys(dir string) error {
+func makeKeys(dir, root string) error {
 	if err := durable.MakeDir(dir); err != nil {
 		return err
 	}
-	first, err := makeGeneration(1)
+	first, err := makeGeneration(root)
 	if err != nil {
 		return err
 	}

@@ -29,7 +29,7 @@ func TestAnInterruptedInitIsFinished(t *testing.T) {
 	for moved := whileMaking; moved < len(initFiles); moved++ {
 		dir := t.TempDir()
 		made := filepath.Join(dir, unfinishedInit)
-		require.NoError(t, makeKeys(made))
+		require.NoError(t, makeKeys(made, rootName))
 		if moved == whileMaking {
 			require.NoError(t, os.Remove(filepath.Join(made, AuthorityFile)))
 		}

@@ -148,7 +148,7 @@ func (f *Folder) step() error {
 	record := stepRecord{After: k.checksum()}
 	switch k.step().Stage() {
 	case Settled:
-		next, err := makeGeneration(len(k.generations) + 1)
+		next, err := makeGeneration(fmt.Sprintf("%s %d", rootName, len(k.generations)+1))
 		if err != nil {
 			return err
 		}

@@ -134,7 +134,7 @@ func TestAHolderOneStepBehindWaitsForItsTurn(t *testing.T) {
 func TestTheNodesKeysCannotRotate(t *testing.T) {
 	dir, byStep := rotated(t, 3)
 	for _, stolen := range byStep {
-		theirs, err := makeGeneration(9)
+		theirs, err := makeGeneration(rootName + " 9")
 		require.NoError(t, err)
 		payload, err := json.Marshal(stepRecord{After: stolen.Bundle.keys().checksum(), Root: theirs.root.Raw, Verifying: theirs.verifying})
 		require.NoError(t, err)

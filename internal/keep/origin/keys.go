@@ -72,6 +72,19 @@ func checkKeys(dir string, bundle *trust.Bundle, records *catalogue.Catalogue) e
 	return records.Credentials.CheckKeys(bundle)
 }
 
+// checkKeysFit refuses keys with which no node would start on a backup's records.
+func checkKeysFit(records []originapi.Record, bundle *trust.Bundle) error {
+	saved := catalogue.New(nil, nil).Credentials
+	err := saved.LoadKeys(records)
+	if err == nil {
+		err = saved.CheckKeys(bundle)
+	}
+	if err != nil {
+		return fmt.Errorf("--keys doesn't fit this backup: %w", err)
+	}
+	return nil
+}
+
 // asItself has changes logged as the node's.
 func (c *credentialIssuer) asItself(ctx context.Context) context.Context {
 	return catalogue.WithActor(ctx, catalogue.Actor{Who: c.credential.Subject()})

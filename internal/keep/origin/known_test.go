@@ -145,27 +145,6 @@ func TestKnownIssueAManifestOnAnAbsentNodeHoldsUpTheCatalogue(t *testing.T) {
 	c.Await(list)
 }
 
-func TestKnownIssueARestoreThatIsNotMarkedAsATrialStopsTheRealOrigin(t *testing.T) {
-	t.Parallel()
-	c, saved := origintest.Start(t, 1, nil), t.TempDir()
-	site, inService := enrolListSite(t, c, "quay"), c.Configs[0].Dir
-	publishSmall(c, 1, "film")
-	save(t, c, saved)
-	restoreInPlace(t, c, saved)
-	site.meet()
-
-	c.Stop(0)
-	c.Configs[0].Dir = inService
-	c.StartAll()
-	before, err := tryLookUp(t, c, "film")
-	require.NoError(t, err)
-	_ = site.HandBack(t.Context(), site.origin, before.List) // The node may stop before its last answer.
-	for end := time.Now().Add(30 * time.Second); err == nil && time.Now().Before(end); time.Sleep(50 * time.Millisecond) {
-		err = c.Ready(0)
-	}
-	known.Bug(t, err == nil, "%v", err)
-}
-
 func TestKnownIssueAFilmThatIsPublishedBeforeTheHandBackOfItsPurgeIsDeleted(t *testing.T) {
 	origintest.InVirtualTime(t, func(t *testing.T) {
 		c, saved := origintest.Start(t, 1, nil), t.TempDir()

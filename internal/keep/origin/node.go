@@ -74,6 +74,9 @@ func New(ctx context.Context, config Config) (n *Node, err error) {
 	if err := config.complete(); err != nil {
 		return nil, err
 	}
+	if err := config.checkTrialKeys(config.Authority.Bundle); err != nil {
+		return nil, err
+	}
 	if config.Listener == nil {
 		if config.Listener, err = wire.Listen(ctx, config.Listen); err != nil {
 			return nil, err

@@ -36,7 +36,7 @@ type Refounding struct {
 	TakeBucket bool
 	// Era is the least that the new era may be. It is the operator's word that this origin replaces one that nothing here has noted.
 	Era uint32
-	// Trial has a restore found another cluster, so that the origin in service is not replaced.
+	// Trial has a restore found another cluster, with the keys in TrialKeys. It writes nothing beside the backup or Bundle.
 	Trial bool
 	// LastEra, if set, is kept beside the keys. A backup may be read-only or a copy, but every new era needs those.
 	LastEra backup.EraNote
@@ -74,6 +74,10 @@ func (r Refounding) Restore(ctx context.Context, from, snapshotName string) (uin
 	if err != nil {
 		return 0, err
 	}
+	err = checkKeysFit(chosen.Records, r.Bundle)
+	if err != nil {
+		return 0, err
+	}
 	if behind := time.Until(chosen.Written); behind > time.Minute {
 		return 0, fmt.Errorf("this machine's clock is %v behind the time of %s, and the new era is taken from it. Set the clock, or if it is right, touch that file",
 			behind.Round(time.Second), filepath.Join(from, chosen.Name))
@@ -91,6 +95,13 @@ func (r Refounding) Restore(ctx context.Context, from, snapshotName string) (uin
 	if err != nil {
 		return 0, err
 	}
+	if r.Trial {
+		r.LastEra = ""
+		r.Bundle, err = r.makeTrialKeys()
+		if err != nil {
+			return 0, err
+		}
+	}
 	era, err := r.eraAfter(ctx, stores, chosen.LastEra)
 	if err != nil {
 		return 0, err
@@ -103,7 +114,7 @@ func (r Refounding) Restore(ctx context.Context, from, snapshotName string) (uin
 	r.tell(atRisk...)
 	r.tell(chosen.Notes...)
 	if chosen.FoundedAt == 0 {
-		r.tell("if the origin is to use an outside etcd, delete its keys under " + outside.Prefix + " before you start any node")
+		r.tell("if the origin is to use an outside etcd, " + etcdAdvice(r.Trial) + ", and only then start any node")
 	}
 	// The bucket changes hands first, so that a node of the old cluster that still runs deletes nothing that is copied.
 	identity, err := r.takeBucket(ctx, stores)
@@ -118,10 +129,9 @@ func (r Refounding) Restore(ctx context.Context, from, snapshotName string) (uin
 	if err != nil {
 		return 0, err
 	}
-	if r.Trial {
-		snapshot.Records = catalogue.OfAnotherCluster(snapshot.Records)
+	if !r.Trial {
+		err = backup.NoteRestore(from, era)
 	}
-	err = backup.NoteRestore(from, era)
 	if err != nil {
 		r.tell(fmt.Sprintf("can't note this restore in the backup, so restore it again only on a clock that is past this one: %v", err))
 	}
@@ -143,6 +153,9 @@ func (r Refounding) Restore(ctx context.Context, from, snapshotName string) (uin
 // checkUnused returns nil if a restore may fill the folder. A staged snapshot may be all that is left of a salvaged node's metadata.
 func (r Refounding) checkUnused() error {
 	signs := []string{nodefile.State, nodefile.Etcd}
+	if !r.Trial {
+		signs = append(signs, trialKeysName)
+	}
 	isIncomplete, doubt := r.hasStagedIncomplete()
 	if !isIncomplete {
 		signs = append(signs, nodefile.Staged)
@@ -154,7 +167,11 @@ func (r Refounding) checkUnused() error {
 }
 
 func (r Refounding) hasStagedIncomplete() (bool, error) {
-	staged, err := readStaged(r.Dir, r.Bundle)
+	keys := r.Bundle
+	if own, err := trust.LoadBundle(filepath.Join(r.TrialKeys(), trust.BundleFile)); err == nil {
+		keys = own
+	}
+	staged, err := readStaged(r.Dir, keys)
 	if err != nil {
 		return false, err
 	}
@@ -298,6 +315,9 @@ func (r Refounding) eraAfter(ctx context.Context, stores *stores, last uint32) (
 
 func (r Refounding) stage(snapshot originapi.Snapshot, era uint32, identity string) error {
 	snapshot.Era, snapshot.Records = era, append(catalogue.Closed(snapshot.Records, era), catalogue.IdentityRecord(identity), r.layout(era).Record())
+	if r.Trial {
+		snapshot.Records = catalogue.OfATrial(snapshot.Records, r.Bundle)
+	}
 	path := filepath.Join(r.Dir, nodefile.Staged)
 	err := backup.WriteSnapshot(path, r.Bundle, snapshot)
 	if err != nil || os.Geteuid() != 0 { // Only root can give a file away.
@@ -309,7 +329,8 @@ func (r Refounding) stage(snapshot originapi.Snapshot, era uint32, identity stri
 // staged is what a cluster is founded on: a restored snapshot, or nothing, in era 1.
 type staged struct {
 	originapi.Snapshot
-	path string
+	path    string
+	isTrial bool
 }
 
 func readStaged(dir string, bundle *trust.Bundle) (staged, error) {
@@ -318,7 +339,7 @@ func readStaged(dir string, bundle *trust.Bundle) (staged, error) {
 	if errors.Is(err, fs.ErrNotExist) {
 		return staged{Snapshot: originapi.Snapshot{Era: 1}}, nil
 	}
-	return staged{Snapshot: snapshot, path: path}, err
+	return staged{Snapshot: snapshot, path: path, isTrial: bundle.IsTrial()}, err
 }
 
 // check returns nil unless something is staged, and the cluster was founded without it.
@@ -327,8 +348,7 @@ func (s staged) check(era uint32, outsideEtcd bool) error {
 		return nil
 	}
 	if outsideEtcd {
-		return fmt.Errorf("this folder was restored from a backup, but etcd holds a cluster in era %d. To replace that one, stop its nodes, "+
-			"delete etcd's keys under %s, and start this folder as node 1", era, outside.Prefix)
+		return fmt.Errorf("this folder was restored from a backup, but etcd holds a cluster in era %d: %s, and start this folder as node 1", era, etcdAdvice(s.isTrial))
 	}
 	return s.unused()
 }

@@ -80,6 +80,9 @@ func (n *Node) serve(ctx context.Context, etcd *clientv3.Client) error {
 		n.startChores(ctx, s, group, etcd)
 		n.service.Store(s)
 		n.config.Log.Info("serving", "address", n.Addr(), "era", s.catalogue.Era())
+		if n.config.Authority.Bundle.IsTrial() {
+			n.config.Log.Warn("this origin is a trial, which no device or operator of the one in service can reach")
+		}
 		<-ctx.Done()
 		n.service.Store(nil)
 		return nil

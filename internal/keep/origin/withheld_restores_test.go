@@ -9,7 +9,6 @@ import (
 
 	"velmora.example/roadside.git/internal/api/originapi"
 	"velmora.example/roadside.git/internal/api/wire"
-	"velmora.example/roadside.git/internal/keep/origin"
 	"velmora.example/roadside.git/internal/keep/origin/origintest"
 	"velmora.example/roadside.git/internal/model/withheld"
 )
@@ -213,17 +212,15 @@ func TestAPurgeHoldsAfterItHasLeftTheList(t *testing.T) {
 	}
 }
 
-func TestADeviceFromATrialRestoreChangesNothingAtTheRealOrigin(t *testing.T) {
+func TestADeviceFromAnotherClusterWithTheSameKeysChangesNothingAtTheOrigin(t *testing.T) {
 	t.Parallel()
-	c, saved := origintest.Start(t, 1, nil), t.TempDir()
+	c := origintest.Start(t, 1, nil)
 	site, inService := enrolListSite(t, c, "quay"), c.Configs[0].Dir
 	publishSmall(c, 1, "film")
-	save(t, c, saved)
 	c.Stop(0)
 	c.Configs[0].Dir = t.TempDir()
-	_, err := origin.Refounding{Storage: c.Configs[0].Storage, Bundle: c.Authority.Bundle, Trial: true}.Restore(t.Context(), saved, "")
-	require.NoError(t, err)
 	c.StartAll()
+	publishSmall(c, 1, "film")
 	purge(t, c, "film")
 	site.meet()
 

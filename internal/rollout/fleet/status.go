@@ -45,6 +45,7 @@ func (s *surveyor) describe(namesEmbargoed bool) (fleetapi.Status, error) {
 		status.Release = releaseWithout(status.Release, secret)
 	}
 	status.Problem = v.problem(awaitedProblem(awaited), s.archive.lostProblem(), secret)
+	status.Trial = s.node.host.Authority.Bundle.IsTrial()
 	status.HistoryProblem = s.node.book.Problem()
 	status.NoLastResort = v.catalogue.lacks.describe(secret)
 	status.Events = v.calendar.from(status.Time).summary(v)

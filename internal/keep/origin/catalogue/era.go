@@ -3,7 +3,6 @@ package catalogue
 import (
 	"context"
 	"crypto/rand"
-	"slices"
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -101,12 +100,6 @@ func LineageIn(records []originapi.Record) string {
 		}
 	}
 	return ""
-}
-
-// OfAnotherCluster gives a snapshot's records with a lineage of their own.
-func OfAnotherCluster(records []originapi.Record) []originapi.Record {
-	records = slices.DeleteFunc(slices.Clone(records), func(r originapi.Record) bool { return string(r.Key) == lineageKey })
-	return append(records, originapi.Record{Key: []byte(lineageKey), Value: []byte(encodeValue(lineageKey, rand.Text()))})
 }
 
 // Found loads records, if there are any, into a cluster that is not yet founded, and then founds it.
