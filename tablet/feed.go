@@ -15,7 +15,6 @@ import (
 	"velmora.example/roadside.git/internal/media/chunk"
 	"velmora.example/roadside.git/internal/media/hls"
 	"velmora.example/roadside.git/internal/media/title"
-	"velmora.example/roadside.git/internal/model/experience"
 	"velmora.example/roadside.git/internal/model/history"
 	"velmora.example/roadside.git/tablet/internal/edition"
 	"velmora.example/roadside.git/tablet/internal/link"
@@ -203,10 +202,6 @@ func (f *feed) isOverdue(r *request) bool {
 }
 
 func (f *feed) failure(r *request, cause error) error {
-	// A caller of Play may end its wait by a deadline of its own.
-	if cause == nil || r.IsHLSPlayer() && !errors.Is(cause, context.Canceled) {
-		f.view.engine.reporter.Count(experience.Failures, 1)
-	}
 	return fmt.Errorf("chunk %d of %q did not arrive: %w", r.index, f.view.edition.Name, errors.Join(cause, f.obstacle()))
 }
 

@@ -11,7 +11,6 @@ import (
 
 	"velmora.example/roadside.git/internal/api/apapi"
 	"velmora.example/roadside.git/internal/api/wire"
-	"velmora.example/roadside.git/internal/model/experience"
 	"velmora.example/roadside.git/tablet/internal/link"
 )
 
@@ -37,7 +36,7 @@ func TestFFmpegWaitsForAChunkThatMayYetCome(t *testing.T) {
 	for name, c := range map[string]struct {
 		limit    int64
 		timeout  time.Duration
-		timeouts float64
+		timeouts int
 	}{
 		"in a long gap": {0, 20 * time.Millisecond, 10},
 		"at the cap":    {1, 3 * time.Second, 1},
@@ -53,7 +52,7 @@ func TestFFmpegWaitsForAChunkThatMayYetCome(t *testing.T) {
 				top := w.call(http.MethodGet, r.goTo(a).address()+TitlePath("film"), "")
 				r.goTo(nil)
 				body := w.openAsFFmpeg(r.limit(), top.beside("chunks.ts"))
-				r.until(func() bool { return r.reporter.Totals()[experience.Failures] >= c.timeouts })
+				time.Sleep(c.timeout * time.Duration(c.timeouts+1))
 				r.goTo(a)
 				b, err := io.ReadAll(body)
 				require.NoError(t, err)
@@ -105,7 +104,7 @@ func TestAPlayerThatRunsOutOfPatienceIsGivenNothingLater(t *testing.T) {
 		patience, giveUp := context.WithCancel(r.limit())
 		w.openAsFFmpeg(patience, urls[0])
 		next := w.openAsFFmpeg(r.limit(), urls[1])
-		r.until(func() bool { return r.reporter.Totals()[experience.Failures] >= 4 })
+		time.Sleep(5 * r.server.ChunkTimeout)
 		giveUp()
 		_, err := io.ReadAll(next)
 		require.ErrorIs(t, err, io.ErrUnexpectedEOF)
@@ -131,7 +130,7 @@ func TestASeekThatHadToWaitForTheChunkBeforeIsNoGap(t *testing.T) {
 		first := w.openAsFFmpeg(r.limit(), urls[0])
 		wanted, seek := context.WithCancel(r.limit())
 		w.openAsFFmpeg(wanted, urls[1])
-		r.until(func() bool { return r.reporter.Totals()[experience.Failures] >= 2 })
+		time.Sleep(r.server.ChunkTimeout * 3 / 2)
 		var f *feed
 		r.locked(func() { f = r.loaders[0].feed })
 		r.goTo(a).until(func() bool { return f.outwaited[0] == 0 })
@@ -191,7 +190,7 @@ func TestVLCIsKeptWaitingForAChunkThatMayYetCome(t *testing.T) {
 		r.goTo(nil)
 		answered := make(chan answer, 1)
 		go func() { answered <- w.call(http.MethodGet, urls[0], "", asVLC...) }()
-		r.until(func() bool { return r.reporter.Totals()[experience.Failures] >= 3 || len(answered) > 0 })
+		time.Sleep(4 * r.server.ChunkTimeout)
 		r.goTo(a)
 		got := <-answered
 		require.Equal(t, http.StatusOK, got.StatusCode, got.body)

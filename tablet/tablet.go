@@ -129,7 +129,7 @@ func (t *Tablet) makeServer(cfg Config) error {
 	}
 	t.server, err = server.New(server.Config{
 		AllowOrigins: cfg.AllowOrigins, Translations: cfg.Translations, Life: t.tasks.Life, Seats: t.seats, Operators: cfg.Operators, Titles: t.catalog,
-		Links: t.links, Router: t, Licence: drm.Obtain, Metrics: collector{t.engine, t.seats}, Ready: t.ready,
+		Links: t.links, Router: t, Licence: drm.Obtain, Metrics: collector{t.engine, t.seats}, Ready: t.ready, Refused: t.meters.Reporter.CountRefusal,
 	})
 	return err
 }

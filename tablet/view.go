@@ -11,7 +11,6 @@ import (
 	"velmora.example/roadside.git/internal/media/chunk"
 	"velmora.example/roadside.git/internal/media/display"
 	"velmora.example/roadside.git/internal/model/device"
-	"velmora.example/roadside.git/internal/model/experience"
 	"velmora.example/roadside.git/internal/model/history"
 	"velmora.example/roadside.git/tablet/internal/catalog"
 	"velmora.example/roadside.git/tablet/internal/edition"
@@ -60,6 +59,9 @@ func (eng *engine) play(ctx context.Context, start Start, ageLimit *int) (*View,
 	began := eng.now()
 	v, err := eng.openBy(ctx, eng.catalog.Admit, playback.Choice{Title: start.Title, Label: start.Label, AgeLimit: ageLimit})
 	if err != nil {
+		if !errors.Is(err, ErrNoTitle) && !errors.Is(err, ErrAgeLimit) && !errors.Is(ctx.Err(), context.Canceled) {
+			eng.reporter.CountRefusal()
+		}
 		return nil, err
 	}
 	eng.mu.Lock()
@@ -93,7 +95,7 @@ func (eng *engine) openBy(ctx context.Context, admit admitter, chosen playback.C
 		v, err = eng.begin(ctx, admit, chosen)
 	}
 	if err != nil {
-		return nil, eng.failedToOpen(ctx, chosen.Title, err)
+		return nil, failureToOpen(ctx, chosen.Title, err)
 	}
 	eng.mu.Lock()
 	defer eng.mu.Unlock()
@@ -103,13 +105,12 @@ func (eng *engine) openBy(ctx context.Context, admit admitter, chosen playback.C
 	return v, nil
 }
 
-// failedToOpen counts a failure, unless the title or the caller is its cause, and gives the error to pass on.
-func (eng *engine) failedToOpen(ctx context.Context, name string, err error) error {
+// failureToOpen gives the error to pass on.
+func failureToOpen(ctx context.Context, name string, err error) error {
 	cause := context.Cause(ctx)
-	if errors.Is(err, ErrNoTitle) || errors.Is(err, ErrAgeLimit) || errors.Is(cause, context.Canceled) {
+	if errors.Is(err, ErrNoTitle) || errors.Is(err, ErrAgeLimit) {
 		return err
 	}
-	eng.reporter.Count(experience.Failures, 1)
 	if errors.Is(cause, ErrCellularCap) || wire.CredentialRefused(cause) {
 		return fmt.Errorf("can't open %q: %w", name, cause)
 	}
@@ -154,6 +155,10 @@ func (v *View) Version() uint64 { return v.edition.Version }
 func (v *View) Play(ctx context.Context, index int32) ([]byte, Handover, error) {
 	b, part, err := servedFeed{v.main}.play(ctx, index, playback.Pace{})
 	if err != nil {
+		// A caller may end its wait by a deadline of its own.
+		if ctx.Err() == nil && !errors.Is(err, ErrClosed) && v.main.CheckIndex(index) == nil {
+			v.engine.reporter.CountRefusal()
+		}
 		return nil, Handover{}, err
 	}
 	return b, v.main.handover(part), nil

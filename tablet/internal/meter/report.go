@@ -74,9 +74,15 @@ func (r *Reporter) Count(figure experience.Figure, amount float64) {
 		r.trail.suffer(r.now(), experience.Stall, amount, 0)
 	case experience.StalledSeconds:
 		r.trail.suffer(r.now(), experience.Stall, 0, amount)
-	case experience.Failures:
-		r.trail.suffer(r.now(), experience.Refusal, amount, 0)
 	}
+}
+
+// CountRefusal takes a request for a title or a chunk that has ended in an error.
+func (r *Reporter) CountRefusal() {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.add(experience.Failures, 1)
+	r.trail.suffer(r.now(), experience.Refusal, 1, 0)
 }
 
 func (r *Reporter) add(figure experience.Figure, amount float64) {

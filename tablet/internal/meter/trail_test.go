@@ -63,7 +63,7 @@ func TestALongTimeWithoutReportsLosesNoStalledTime(t *testing.T) {
 		r.pass(30, 0, false, true)
 		r.pass(10, 1, false, true)
 	}
-	r.Count(experience.Failures, 1)
+	r.CountRefusal()
 	r.CountStart(9)
 	report := r.Due(Situation{})
 	report.Tidy()

@@ -43,7 +43,7 @@ type endpoint struct {
 	pattern string
 	serve   seatHandler
 	access  access
-	// costs marks one that writes to the disk or uses a link. kept marks one whose answer outlasts a restart.
+	// costs marks one that writes to the disk or uses a link. kept marks a player's, whose answer outlasts a restart.
 	costs, kept bool
 	// limit, if set, is an allowance of its own, for each seat that plays and otherwise for each address.
 	limit *wire.Limiter
@@ -97,7 +97,7 @@ func (s *Server) handler(isOperators door) http.Handler {
 	for _, e := range s.endpoints() {
 		handler := s.admitting(e, isOperators)
 		if e.kept {
-			handler = s.keeping(handler)
+			handler = s.countingRefusals(s.keeping(handler))
 		}
 		mux.Handle(e.pattern, handler)
 		mux.Handle(strings.Replace(e.pattern, " ", " "+keyedPrefix, 1), handler)

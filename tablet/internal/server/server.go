@@ -81,6 +81,8 @@ type Config struct {
 	Router Router
 	// Licence passes on a request for a DRM licence.
 	Licence func(context.Context, licence.Request) (licence.Answer, error)
+	// Refused counts a request for a title or a chunk that has ended in an error.
+	Refused func()
 	// Metrics and Ready are for monitoring.
 	Metrics prometheus.Collector
 	Ready   func(context.Context) error
