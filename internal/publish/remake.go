@@ -44,6 +44,8 @@ type remaker struct {
 	// isSound is set for a track that has no picture.
 	isSound bool
 	scratch string
+	// earlier has the segments that have been read since the last init section.
+	earlier container.Succession
 }
 
 func newRemaker(pkg *Package, track int, scratch string) (*remaker, error) {
@@ -140,6 +142,9 @@ func (m *remaker) read(ctx context.Context, index int, before []source) (s sourc
 		return s, unmixable{title.LackKey, err}
 	}
 	s.makeup = container.ReadMakeup(s.plain, s.init)
+	if index > 0 && s.Init != before[len(before)-1].Init {
+		m.earlier = container.Succession{}
+	}
 	var last *source
 	if index > 0 && !s.Break && s.Init == before[len(before)-1].Init {
 		last = &before[len(before)-1]
@@ -162,6 +167,9 @@ func (m *remaker) describe(ctx context.Context, s, last *source) (err error) {
 	s.coding, err = container.Describe(s.plain, s.init)
 	if err == nil && !s.coding.StartsFresh() {
 		err = errors.New("doesn't begin with a key frame of a closed group")
+	}
+	if err == nil && !m.earlier.StandsAlone(s.coding) {
+		err = container.ErrNeedsEarlierSets
 	}
 	if err != nil {
 		return unmixable{title.LackMixing, fmt.Errorf("it %w", err)}

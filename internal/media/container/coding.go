@@ -49,6 +49,7 @@ type stream struct {
 	pixel float64
 	// fresh is set if the first picture is a key frame, and no later one refers to anything before it.
 	fresh bool
+	legacy
 }
 
 type trait struct{ name, value string }

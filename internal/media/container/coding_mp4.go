@@ -3,6 +3,7 @@ package container
 import (
 	"errors"
 	"fmt"
+	"iter"
 	"slices"
 
 	"github.com/bluenviron/mediacommon/v2/pkg/codecs/mpeg4audio"
@@ -19,7 +20,8 @@ func describeFragments(b []byte, init Init) (Coding, error) {
 	if init.Format != MP4 || find(b, "moov") != nil {
 		return c, errors.New("has an init section of its own")
 	}
-	runs, err := init.readRuns(b)
+	reader := init.newRunReader(b)
+	runs, err := reader.readRuns()
 	if err != nil {
 		return c, fmt.Errorf("can't be taken apart: %w", err)
 	}
@@ -27,6 +29,9 @@ func describeFragments(b []byte, init Init) (Coding, error) {
 		s, err := init.tracks[id].describe(runs[id])
 		if err != nil {
 			return c, err
+		}
+		if table := reader.tables[id]; table != nil {
+			s.legacy = table.legacy()
 		}
 		c.streams = append(c.streams, s)
 	}
@@ -52,8 +57,8 @@ func (t track) mayHaveCaptions(runs []run) bool {
 }
 
 // readRuns gives a segment's runs that have samples, by track. It reads them as Restate does, but for encrypted bytes.
-func (i Init) readRuns(segment []byte) (map[uint64][]run, error) {
-	boxes, err := readBoxes(segment)
+func (i runReader) readRuns() (map[uint64][]run, error) {
+	boxes, err := readBoxes(i.segment)
 	if err != nil {
 		return nil, err
 	}
@@ -62,7 +67,7 @@ func (i Init) readRuns(segment []byte) (map[uint64][]run, error) {
 		if x.name != "moof" {
 			continue
 		}
-		runs, err := i.readFragment(x, segment)
+		runs, err := i.readFragment(x)
 		if err != nil {
 			return nil, err
 		}
@@ -106,7 +111,6 @@ func (t track) describe(runs []run) (stream, error) {
 }
 
 func (t track) describeCoding(s *stream, first run) error {
-	const notKeyFrame = 0x10000
 	switch {
 	case len(t.parameterSets) > 0:
 		err := s.describePicture(t.units(first.data[:first.samples[0].size]), t.isHEVC())
@@ -123,13 +127,21 @@ func (t track) describeCoding(s *stream, first run) error {
 	return nil
 }
 
-// units splits a sample into its NAL units.
-func (t track) units(sample []byte) (units [][]byte) {
-	for f := (fields{rest: sample}); len(f.rest) > 0 && !f.short; {
-		u := f.take(f.next(t.lengthBytes))
-		if len(u) > 0 {
-			units = append(units, u)
+// unitsAt splits a sample into its NAL units that are not empty, each with its offset.
+func (t track) unitsAt(sample []byte) iter.Seq2[int, []byte] {
+	return func(yield func(int, []byte) bool) {
+		for f := (fields{rest: sample}); len(f.rest) > 0 && !f.short; {
+			u := f.take(f.next(t.lengthBytes))
+			if len(u) > 0 && !yield(len(sample)-len(f.rest)-len(u), u) {
+				return
+			}
 		}
+	}
+}
+
+func (t track) units(sample []byte) (units [][]byte) {
+	for _, u := range t.unitsAt(sample) {
+		units = append(units, u)
 	}
 	return units
 }

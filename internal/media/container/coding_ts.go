@@ -96,7 +96,7 @@ func describePackets(b []byte) (Coding, error) {
 		c.Picture = c.Picture || s.picture
 		c.Sound = c.Sound || s.samples > 0 && !s.picture
 	}
-	err := c.readProgram(streams)
+	err := c.readProgram(b, streams)
 	return c, err
 }
 
@@ -152,7 +152,7 @@ func (streams packetStreams) program() (p program, sole bool) {
 	return p, !programs.short && !rows.short && len(programs.rest) == 0
 }
 
-func (c *Coding) readProgram(streams packetStreams) error {
+func (c *Coding) readProgram(b []byte, streams packetStreams) error {
 	p, sole := streams.program()
 	if sole {
 		c.Languages = p.languages()
@@ -164,6 +164,9 @@ func (c *Coding) readProgram(streams packetStreams) error {
 		err := s.describe(row.kind)
 		if err != nil {
 			return err
+		}
+		if holds := streamTypes[row.kind]; holds == avcCodec || holds == hevcCodec {
+			s.legacy = packetLegacy(b, row.pid, holds == hevcCodec)
 		}
 		c.streams = append(c.streams, s.stream)
 	}
@@ -185,11 +188,36 @@ func lastingDescriptors(b []byte) (kept string) {
 }
 
 // firstPayload gives what the first PES packet holds.
-func (s *packetStream) firstPayload() []byte {
+func (s *packetStream) firstPayload() []byte { return afterUnitHeader(s.opening) }
+
+// afterUnitHeader takes the start of a PES packet.
+func afterUnitHeader(b []byte) []byte {
 	const headerLengthAt = 8
-	f := &fields{rest: from(s.opening, headerLengthAt)}
+	f := &fields{rest: from(b, headerLengthAt)}
 	f.take(f.next(1))
 	return f.rest
+}
+
+// packetLegacy follows the parameter sets of one picture.
+func packetLegacy(b []byte, pid uint16, hevc bool) legacy {
+	table := newSetTable(hevc, nil)
+	var pes []byte
+	end := func() {
+		for _, u := range splitUnits(afterUnitHeader(pes)) {
+			_ = table.read(u, len(u)) // Only an encrypted set fails.
+		}
+		pes = pes[:0]
+	}
+	for raw := range slices.Chunk(b, tsPacket) {
+		if p := packet(raw); p.stream() == pid {
+			if p.startsUnit() {
+				end()
+			}
+			pes = append(pes, p.payload()...)
+		}
+	}
+	end()
+	return table.legacy()
 }
 
 func (s *packetStream) describe(kind byte) error {

@@ -42,6 +42,9 @@ const visualEntryBytes, soundEntryBytes = 78, 28
 
 type sample struct{ duration, size, flags, timeOffset uint64 }
 
+// notKeyFrame is one of a sample's flags.
+const notKeyFrame = 0x10000
+
 // Sealed stands for an init section that can't be read without a key from elsewhere.
 var Sealed = Init{Format: Unknown}
 

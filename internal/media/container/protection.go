@@ -217,6 +217,21 @@ func (e *encryption) readStretches() error {
 	return nil
 }
 
+// plainBytes gives how many of so many bytes, from an offset in a sample, come before the first encrypted one.
+func (e *encryption) plainBytes(sample, at, size int) int {
+	if !e.keying.isEncrypted() || sample >= len(e.stretches) {
+		return size
+	}
+	end := 0
+	for stretch := range slices.Chunk(e.stretches[sample], stretchBytes) {
+		plainEnd, sealed := end+int(number(stretch[:2])), int(number(stretch[2:]))
+		if end = plainEnd + sealed; sealed > 0 && end > at {
+			return min(size, max(0, plainEnd-at))
+		}
+	}
+	return size
+}
+
 // lengthen takes in that a sample has got so many more clear bytes, at an offset.
 func (e *encryption) lengthen(sample, at, added int) error {
 	if added == 0 || !e.keying.isEncrypted() && sample >= len(e.stretches) {

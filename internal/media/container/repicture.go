@@ -110,7 +110,7 @@ func (r *Remaker) WithPicture(b []byte, init Init, p Picture) ([]byte, error) {
 // PictureBytes gives how much of a segment is its picture.
 func PictureBytes(b []byte, init Init) (n int) {
 	if Sniff(b) == MP4 {
-		runs, _ := init.readRuns(b) // The caller finds any fault when it replaces the picture.
+		runs, _ := init.newRunReader(b).readRuns() // The caller finds any fault when it replaces the picture.
 		for _, r := range runs[init.pictureTrack()] {
 			n += len(r.data)
 		}

@@ -20,7 +20,7 @@ func (i Init) pictureTrack() uint64 {
 // repicture writes the segment's fragments again, each with as many of the new frames as it had of the old.
 func (i Init) repicture(segment []byte, p Picture) (out []byte, err error) {
 	id := i.pictureTrack()
-	runs, err := i.readRuns(segment)
+	runs, err := i.newRunReader(segment).readRuns()
 	if err != nil {
 		return nil, err
 	}
@@ -74,7 +74,7 @@ func offsetsInOrder(runs []run) (offsets []int64) {
 func (t track) appendFrame(out []byte, p Picture, frame int) []byte {
 	for _, u := range p.frames[frame] {
 		if !slices.Contains(p.kinds().sets, p.kindOf(u)) {
-			out = append(append(out, words(nil, uint64(len(u)))[4-t.lengthBytes:]...), u...)
+			out = t.appendUnit(out, u)
 		}
 	}
 	return out

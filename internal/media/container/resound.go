@@ -82,7 +82,7 @@ func (m *Makeup) add(id uint64, s Sound, bytesForEachFrame int) bool {
 
 func (m *Makeup) readFragments(b []byte, init Init) {
 	const sampleRow, fragmentHead = 16, 100
-	byTrack, _ := init.readRuns(b) // The caller finds any fault when it makes the segment again.
+	byTrack, _ := init.newRunReader(b).readRuns() // The caller finds any fault when it makes the segment again.
 	for id, runs := range byTrack {
 		isKept := !m.add(id, ReadSound(init.tracks[id].asADTS(runs)), 0) && id != init.pictureTrack()
 		for _, r := range runs {

@@ -7,7 +7,7 @@ import (
 )
 
 // Restate writes an MP4 segment again so that it says for itself what its init section says of it.
-// Each key frame gets the picture's parameter sets, as in MPEG-TS, and each sample its own figures.
+// Each key frame gets the parameter sets that hold there, as in MPEG-TS, and each sample its own figures.
 // Where the player's init section has another key or IV, each fragment names its own. The coded pictures and sound stay as they are.
 func (i Init) Restate(segment []byte, players Init) ([]byte, error) {
 	return i.rewrite(segment, func(r *run) { r.stated = r.keying != players.tracks[r.track].keyingOf(r.description) })
@@ -19,11 +19,11 @@ func (i Init) rewrite(segment []byte, change func(*run)) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	out := make([]byte, 0, len(segment)+len(segment)/16)
+	out, reader := make([]byte, 0, len(segment)+len(segment)/16), i.newRunReader(segment)
 	for _, x := range boxes {
 		switch x.name {
 		case "moof":
-			out, err = i.appendFragment(out, x, segment, change)
+			out, err = reader.appendFragment(out, x, change)
 		case "mdat", "sidx", "ssix": // Their offsets no longer hold.
 		default:
 			out = appendBox(out, x.name, x.body)
@@ -48,10 +48,22 @@ type run struct {
 	encryption
 }
 
-func (i Init) readFragment(moof box, segment []byte) (runs []run, err error) {
+// runReader reads one segment's fragments, in order.
+type runReader struct {
+	Init
+	segment []byte
+	// tables has that of each picture which has had a sample.
+	tables map[uint64]*setTable
+}
+
+func (i Init) newRunReader(segment []byte) runReader {
+	return runReader{i, segment, map[uint64]*setTable{}}
+}
+
+func (i runReader) readFragment(moof box) (runs []run, err error) {
 	end := moof.at
 	for _, traf := range all(moof.body, "traf") {
-		r, next, err := i.readSamples(traf, segment, moof.at, end)
+		r, next, err := i.readSamples(traf, moof.at, end)
 		if err != nil {
 			return nil, err
 		}
@@ -60,8 +72,8 @@ func (i Init) readFragment(moof box, segment []byte) (runs []run, err error) {
 	return runs, nil
 }
 
-func (i Init) appendFragment(out []byte, moof box, segment []byte, change func(*run)) ([]byte, error) {
-	runs, err := i.readFragment(moof, segment)
+func (i runReader) appendFragment(out []byte, moof box, change func(*run)) ([]byte, error) {
+	runs, err := i.readFragment(moof)
 	if err != nil {
 		return nil, err
 	}
@@ -83,7 +95,7 @@ func (i Init) appendFragment(out []byte, moof box, segment []byte, change func(*
 }
 
 // readSamples reads a traf box whose data, unless it says otherwise, begins at base. It gives where that ends.
-func (i Init) readSamples(traf, segment []byte, moofAt, base int) (r run, end int, err error) {
+func (i runReader) readSamples(traf []byte, moofAt, base int) (r run, end int, err error) {
 	header, err := readTrackHeader(traf, i.tracks)
 	if err != nil {
 		return r, 0, err
@@ -117,7 +129,7 @@ func (i Init) readSamples(traf, segment []byte, moofAt, base int) (r run, end in
 			}
 			continue
 		}
-		offset, samples, err := readRun(x.body, header.defaults, len(segment))
+		offset, samples, err := readRun(x.body, header.defaults, len(i.segment))
 		if err != nil {
 			return r, 0, err
 		}
@@ -126,21 +138,15 @@ func (i Init) readSamples(traf, segment []byte, moofAt, base int) (r run, end in
 		if f.flags&hasDataOffset != 0 {
 			end = base + offset
 		}
-		r.data = slices.Grow(r.data, roomFor(samples, len(segment)))
+		r.data = slices.Grow(r.data, roomFor(samples, len(i.segment)))
 		for _, s := range samples {
-			if end < 0 || uint64(end)+s.size > uint64(len(segment)) {
+			if end < 0 || uint64(end)+s.size > uint64(len(i.segment)) {
 				return r, 0, errShortBox
 			}
-			before := len(r.data)
-			var at int
-			r.data, at = header.appendSample(r.data, segment[end:][:s.size])
-			end += int(s.size)
-			err = r.lengthen(len(r.samples), at, len(r.data)-before-int(s.size))
-			if err != nil {
+			if err := i.addSample(&r, s, i.segment[end:][:s.size]); err != nil {
 				return r, 0, err
 			}
-			s.size = uint64(len(r.data) - before)
-			r.samples = append(r.samples, s)
+			end += int(s.size)
 		}
 	}
 	return r, end, nil
@@ -156,29 +162,46 @@ func roomFor(samples []sample, segmentBytes int) int {
 	return int(min(size, uint64(segmentBytes))) + setsBytes
 }
 
-// appendSample puts the parameter sets into a key frame, after its delimiter if it has one. It gives their offset in the sample.
-func (t track) appendSample(out, sample []byte) ([]byte, int) {
-	if len(t.parameterSets) == 0 {
-		return append(out, sample...), 0
+// addSample puts the sets that a decoder holds by then before each picture at which a player may begin, or may say its own init
+// section's again. They follow the sample's first unit if that is a delimiter. Any that the sample itself gives come later, and so hold.
+func (i runReader) addSample(r *run, s sample, data []byte) error {
+	t, table := i.tracks[r.track], i.tables[r.track]
+	isKey := table == nil || s.flags&notKeyFrame == 0
+	if t.lengthBytes == 0 {
+		r.data, r.samples = append(r.data, data...), append(r.samples, s)
+		return nil
 	}
-	at, key := 0, false
-	for f := (fields{rest: sample}); len(f.rest) > t.lengthBytes; {
-		size := f.next(t.lengthBytes)
-		delimiter, starts := t.unitKind(f.rest[0])
-		f.rest = from(f.rest, int(min(size, uint64(len(f.rest)))))
-		if delimiter {
-			at = len(sample) - len(f.rest)
+	if table == nil {
+		table = newSetTable(t.isHEVC(), t.parameterSets)
+		i.tables[r.track] = table
+	}
+	held, at := slices.Clone(table.held), 0
+	for start, unit := range t.unitsAt(data) {
+		delimiter, starts := t.unitKind(unit[0])
+		if delimiter && start == t.lengthBytes {
+			at = start + len(unit)
 		}
-		key = key || starts
-	}
-	out = append(out, sample[:at]...)
-	for _, set := range t.parameterSets {
-		if key {
-			length := binary.BigEndian.AppendUint32(nil, uint32(len(set)))
-			out = append(append(out, length[4-t.lengthBytes:]...), set...)
+		isKey = isKey || starts
+		if err := table.read(unit, r.plainBytes(len(r.samples), start, len(unit))); err != nil {
+			return err
 		}
 	}
-	return append(out, sample[at:]...), at
+	before := len(r.data)
+	r.data = append(r.data, data[:at]...)
+	if isKey && len(t.parameterSets) > 0 {
+		for _, set := range held {
+			r.data = t.appendUnit(r.data, set.unit)
+		}
+	}
+	r.data = append(r.data, data[at:]...)
+	s.size = uint64(len(r.data) - before)
+	r.samples = append(r.samples, s)
+	return r.lengthen(len(r.samples)-1, at, int(s.size)-len(data))
+}
+
+// appendUnit puts a NAL unit after its length.
+func (t track) appendUnit(out, unit []byte) []byte {
+	return append(append(out, words(nil, uint64(len(unit)))[4-t.lengthBytes:]...), unit...)
 }
 
 // unitKind reads the first byte of a NAL unit (H.264 table 7-1, H.265 table 7-1).

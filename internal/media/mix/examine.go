@@ -170,12 +170,18 @@ func (r *examined) flaw() string {
 	if r.sealed != nil {
 		return r.sealed.Error()
 	}
+	var earlier container.Succession
 	for i, c := range r.codings {
+		if i > 0 && r.media.Segments[i].Init != r.media.Segments[i-1].Init {
+			earlier = container.Succession{}
+		}
 		switch {
 		case r.flaws[i] != nil:
 			return fmt.Sprintf("chunk %d %v", i, r.flaws[i])
 		case i > 0 && !c.StartsFresh(): // Nothing is played before the first.
 			return fmt.Sprintf("chunk %d doesn't begin with a key frame of a closed group", i)
+		case !earlier.StandsAlone(c):
+			return fmt.Sprintf("chunk %d %v", i, container.ErrNeedsEarlierSets)
 		}
 	}
 	return ""
