@@ -90,6 +90,21 @@ func TestAFilmInThreeCodecsPlaysMixedInTheThriftiest(t *testing.T) {
 	}
 }
 
+func TestAFilmPlaysInH264IfTheBrowserTurnsItsThriftierCodecDown(t *testing.T) {
+	for name, declared := range map[string]string{"misspelt": "av01.0.1M.08", "with no such colours": "av01.0.01M.08.0.110.99.99.99.0"} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t)
+			film := w.filmInCodecs("film", 2, "h264", "av1")
+			top := &film.Manifest.File("top.m3u8").Parts[0]
+			top.Inline = []byte(strings.ReplaceAll(string(top.Inline), "av01.0.01M.08", declared))
+			w.publish(film)
+			r := w.rider().goTo(w.ap(&fakeAP{}))
+			onScreen(t, 640, 400, playFilm, w.site(r).url).WaitFor(`heights.length > 0`)
+			require.Contains(t, strings.Join(r.fetched(), " "), "h264")
+		})
+	}
+}
+
 func TestASmallScreenGetsNoLargerRungThanItCanShow(t *testing.T) {
 	w := newWorld(t)
 	w.publish(w.filmInCodecs("film", 4, "h264"))

@@ -4,6 +4,7 @@ package display
 import (
 	"errors"
 	"fmt"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -85,19 +86,37 @@ type Codec string
 // Codecs lists them. All have 4:2:0, and 8 bits unless they say 10.
 var Codecs = []Codec{"h264", "hevc", "hevc-10", "vp9", "vp9-10", "av1", "av1-10"}
 
-// CodecOf reads a playlist's CODECS (RFC 6381).
+// spellings are those that browsers take (RFC 6381, ISO 14496-15 annex E, and the bindings of VP9 and AV1). They pass over any other,
+// so it must not be the reason for leaving a codec out.
+var spellings = map[Codec]*regexp.Regexp{
+	"h264":    regexp.MustCompile(`^avc[13]\.((42|4[dD]|64)[[:xdigit:]]{4}|(66|77)\.\d+)$`),
+	"hevc":    hevcSpelling("1"),
+	"hevc-10": hevcSpelling("2"),
+	"vp9":     vp9Spelling("00", "08"),
+	"vp9-10":  vp9Spelling("02", "10"),
+	"av1":     av1Spelling("08"),
+	"av1-10":  av1Spelling("10"),
+}
+
+func hevcSpelling(profile string) *regexp.Regexp {
+	return regexp.MustCompile(`^(hvc1|hev1)\.` + profile + `\.[[:xdigit:]]{1,8}\.[LH]\d{1,3}(\.[[:xdigit:]]{1,2}){0,6}$`)
+}
+
+func vp9Spelling(profile, depth string) *regexp.Regexp {
+	return regexp.MustCompile(`^vp09\.` + profile + `\.[1-6][0-2]\.` + depth + `(\.\d\d){0,5}$`)
+}
+
+func av1Spelling(depth string) *regexp.Regexp {
+	return regexp.MustCompile(`^av01\.0\.(0[0-7]M|(0[89]|1\d|2[0-3])[MH])\.` + depth + `(\.[01]\.11[0-2](\.\d\d){3}\.[01])?$`)
+}
+
+// CodecOf reads a playlist's CODECS.
 func CodecOf(declared string) Codec {
-	for name := range strings.SplitSeq(strings.ToLower(declared), ",") {
-		parts := append(strings.Split(strings.TrimSpace(name), "."), "", "", "")
-		switch kind, profile, depth := parts[0], parts[1], parts[3]; kind {
-		case "avc1", "avc3":
-			return map[string]Codec{"42": "h264", "4d": "h264", "64": "h264", "66": "h264", "77": "h264"}[profile[:min(len(profile), 2)]]
-		case "hvc1", "hev1":
-			return map[string]Codec{"1": "hevc", "2": "hevc-10"}[profile]
-		case "vp09":
-			return map[string]Codec{"00.08": "vp9", "02.10": "vp9-10"}[profile+"."+depth]
-		case "av01":
-			return map[string]Codec{"0.08": "av1", "0.10": "av1-10"}[profile+"."+depth]
+	for name := range strings.SplitSeq(declared, ",") {
+		for codec, spelling := range spellings {
+			if spelling.MatchString(strings.TrimSpace(name)) {
+				return codec
+			}
 		}
 	}
 	return ""

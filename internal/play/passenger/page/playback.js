@@ -268,7 +268,9 @@ export class Playback {
       setTimeout(() => hls === this.#hls && hls.startLoad(this.#video.currentTime), retryAfter);
       return;
     }
-    const mayUseOtherCodec = type === Hls.ErrorTypes.MEDIA_ERROR && doubt(hls.levels[hls.loadLevel]?.videoCodec);
+    // A browser may also turn down, unseen, all that it was shown: for a level, say, or for a sound.
+    const codec = details === Hls.ErrorDetails.MANIFEST_INCOMPATIBLE_CODECS_ERROR ? "" : hls.levels[hls.loadLevel]?.videoCodec;
+    const mayUseOtherCodec = type === Hls.ErrorTypes.MEDIA_ERROR && doubt(codec);
     const mayWork = ofNetwork || viewHasEnded || mayUseOtherCodec || (this.#started && !this.#mended);
     this.#mended ||= !ofNetwork;
     this.#detach();
