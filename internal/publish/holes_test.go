@@ -115,10 +115,10 @@ func TestAFilmMustHaveTheLengthThatItsListStates(t *testing.T) {
 		}
 		return err
 	}
-	for _, cell := range []string{"1:32:10", "01:32:11", "92:10", "92:10:00", "1:32", "92", "93", "92,2", "5530", "92 min", "1h 32m", "PT1H32M10S", "5530 s", "", "n/a"} {
+	for _, cell := range []string{"1:32:10", "01:32:11", "92:10", "92:10:00", "1:32", "92", "93", "92,2", "5530", "92 min", "1h 32m", "PT1H32M10S", "5530 s", "5,530", "5.530", "5,530 s", "5 530", "92.167", "", "n/a"} {
 		require.NoError(t, publish("Length", cell), cell)
 	}
-	for _, cell := range []string{"1:32:15", "1:32:00", "1:34", "94", "91", "5540", "2 h", "92 s"} {
+	for _, cell := range []string{"1:32:15", "1:32:00", "1:34", "94", "91", "5540", "2 h", "92 s", "5,540"} {
 		require.ErrorContains(t, publish("Length", cell), "it plays for 1h32m10s", cell)
 	}
 	for heading, cell := range map[string]string{"Runtime (min)": "92", "minutes": "92", "duration_s": "5530", "Duration (ms)": "5530000", "Running time": "92", "Length (hh:mm:ss)": "1:32:10"} {
@@ -127,6 +127,19 @@ func TestAFilmMustHaveTheLengthThatItsListStates(t *testing.T) {
 	require.ErrorContains(t, publish("Length (s)", "92"), "it plays for")
 	require.ErrorContains(t, publish("Length", "feature"), "is not a length")
 	require.NoError(t, publish("Length", "feature", "length"))
+}
+
+func TestAThousandsSeparatorLetsNoShortFilmPass(t *testing.T) {
+	t.Parallel()
+	dir := files{"film/index.m3u8": media(strings.Repeat("#EXTINF:10,\n0.bin\n", 8)), "film/0.bin": "film"}.write(t)
+	for _, cell := range []string{"1,320", "1.320", "1,320 min"} {
+		list := filepath.Join(dir, "list.csv")
+		require.NoError(t, os.WriteFile(list, fmt.Appendf(nil, "title,path,length\nfilm,film,%q", cell), 0o600))
+		items, _, err := Items(list)
+		require.NoError(t, err)
+		_, err = Publisher{Origin: newOrigin()}.Publish(t.Context(), items[0])
+		require.ErrorContains(t, err, "is taken to separate thousands", cell)
+	}
 }
 
 func TestAHoleIsRefusedWhereTheKeyIsOnAnotherServer(t *testing.T) {

@@ -19,12 +19,14 @@ type Length struct {
 	text string
 	// readings has each thing that the text can mean. 92 and 1:32 may count minutes or seconds, and the film says which.
 	readings []lengthReading
+	// isGrouped is set where a mark is taken to separate thousands, though it may be decimal.
+	isGrouped bool
 }
 
 // lengthReading allows for rounding either way, and for a sound that outlasts the picture.
 type lengthReading struct{ seconds, slack float64 }
 
-const leastLengthSlack = 2
+const leastLengthSlack, longestFilmSeconds = 2, 24 * 3600
 
 var lengthColumn = table.Column{
 	Names:    []string{"length_s", "length", "duration", "runtime", "running_time", "run_time", "minutes", "seconds"},
@@ -33,12 +35,21 @@ var lengthColumn = table.Column{
 
 var lengthInWords = regexp.MustCompile(`^(?:pt)?(?:([\d.]+)h(?:ours?|rs?)?)?(?:([\d.]+)m(?:inutes?|ins?)?)?(?:([\d.]+)s(?:econds?|ecs?)?)?$`)
 
+var groupedCount = regexp.MustCompile(`^([1-9]\d{0,2})[.,](\d{3})(?:[.,](\d{3}))?(\D*)$`)
+
 func readLength(row *table.Row, column int, ignored []string) Length {
 	if !row.Given(column) || isAmong(ignored, row.Heading(column)) {
 		return Length{}
 	}
 	text := row.Text(column)
-	length := Length{text, readingsOf(text, row.SecondsInUnit(column))}
+	length := Length{text: text, readings: readingsOf(text, row.SecondsInUnit(column))}
+	// Of the two ways to read 1,320, only the longer can't pass a film that is cut short.
+	if groupedCount.MatchString(text) {
+		whole := readingsOf(groupedCount.ReplaceAllString(text, "$1$2$3$4"), row.SecondsInUnit(column))
+		if whole = slices.DeleteFunc(whole, func(r lengthReading) bool { return r.seconds > longestFilmSeconds }); len(whole) > 0 {
+			length.readings, length.isGrouped = whole, true
+		}
+	}
 	if len(length.readings) == 0 {
 		row.Fail(column, "is not a length such as 1:32:10 or 92 min: mend it, or give --ignore-column '%s'", strings.Map(plainInShell, row.Heading(column)))
 	}
@@ -98,6 +109,10 @@ func (l Length) check(m *title.Manifest) error {
 	if slices.ContainsFunc(l.readings, fits) {
 		return nil
 	}
-	return sourceError{fmt.Errorf("it plays for %v, and the list gives its length as %q: is it cut short, or another film? "+
-		"If it is right, mend that cell or empty it", played.Round(time.Second/10), l.text)}
+	stated := strconv.Quote(l.text)
+	if l.isGrouped {
+		stated += ", whose mark is taken to separate thousands"
+	}
+	return sourceError{fmt.Errorf("it plays for %v, and the list gives its length as %s: is it cut short, or another film? "+
+		"If it is right, mend that cell or empty it", played.Round(time.Second/10), stated)}
 }
