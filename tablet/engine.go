@@ -171,9 +171,12 @@ func (eng *engine) leaveOldKeys() {
 }
 
 // withheldChanged wakes the players whose views may have ended, and leaves an access point that has been revoked.
+// The tablet may also have gone over to another cluster.
 func (eng *engine) withheldChanged() {
+	eng.central.FollowCluster()
 	eng.mu.Lock()
 	defer eng.mu.Unlock()
+	eng.placement.followCluster()
 	for _, s := range eng.loaders {
 		s.view.changed.raise()
 	}

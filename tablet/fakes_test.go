@@ -226,6 +226,8 @@ type fakeAP struct {
 	manifest func(*http.Request, apapi.SignedManifest) (bool, error)
 	// unasked, if set, has no welcome ask for it, and all chunks refused for as long as it is true.
 	unasked *atomic.Bool
+	// settings, if set, come with each welcome.
+	settings *trust.Signed
 	// cutOff has each welcome say that it does not hear the origin.
 	cutOff bool
 
@@ -293,7 +295,7 @@ func (w *world) ap(a *fakeAP) *fakeAP {
 		a.carried.Store(h.Record)
 		a.proof.Store(&h.Proof)
 		welcome := apapi.Welcome{AP: a.index, Standing: standing, List: list().Version(), CutOff: a.cutOff, WantsManifest: a.manifest != nil && a.unasked == nil}
-		welcome.Leases = a.routes[originapi.PathGrant] != nil
+		welcome.Leases, welcome.Settings = a.routes[originapi.PathGrant] != nil, a.settings
 		for _, look := range h.Looks {
 			n := int32(len(trackOf(look.Track).Chunks))
 			all := chunk.NewSet(n)

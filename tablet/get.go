@@ -228,7 +228,7 @@ func (g *get) overRadio(ctx context.Context) error {
 func (g *get) admitted(answer apapi.Answer) error {
 	s := g.loader
 	eng := s.view.engine
-	eng.placement.follow(answer.Record)
+	eng.placement.follow(g.radio, answer.Record)
 	eng.mu.Lock()
 	defer eng.mu.Unlock()
 	g.answer, g.heard, g.transfer.Source = answer, time.Now(), Passed

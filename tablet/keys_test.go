@@ -14,6 +14,7 @@ import (
 	"velmora.example/roadside.git/internal/api/withhold/withholdtest"
 	"velmora.example/roadside.git/internal/model/placement"
 	"velmora.example/roadside.git/internal/model/withheld"
+	"velmora.example/roadside.git/tablet/internal/link"
 )
 
 func TestWhatARetiredKeySignedBlocksNothingNewer(t *testing.T) {
@@ -34,7 +35,9 @@ func TestWhatARetiredKeySignedBlocksNothingNewer(t *testing.T) {
 	thiefs.Restore(math.MaxUint32)
 	thiefs.Revoke(stolen.Subject(), "")
 	running := start()
-	running.engine.placement.follow(record)
+	site := &radio{Site: new(link.Site)}
+	site.isKnown.Store(true)
+	running.engine.placement.follow(site, record)
 	require.NoError(t, running.withheld.List.CatchUp(t.Context(), thiefs))
 	stopped, stop := context.WithCancel(t.Context())
 	stop()

@@ -145,12 +145,6 @@ func TestKnownIssueAHorizonEndsALostVersionsViewOnATabletThatMissedPurges(t *tes
 	})
 }
 
-func TestKnownIssueATabletWithNoCellularReturnsFromATrialWithItsViews(t *testing.T) {
-	h := backFromATrial(t)
-	h.goTo(h.w.ap(&fakeAP{})).until(func() bool { return h.withheld.HasMetStranger() || h.isLevel() })
-	known.Bug(t, !h.plays(), "it has met a site that lists the purge, and plays on")
-}
-
 func TestKnownIssueOnePassengerCanTakeAllTurns(t *testing.T) {
 	const router = "10.0.0.2"
 	w := newWorld(t)

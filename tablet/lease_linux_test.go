@@ -203,3 +203,15 @@ func TestNoViewBeginsByALeaseAgainstAListThatTheTabletHasHeard(t *testing.T) {
 		})
 	}
 }
+
+func TestALeaseEndsWhenItsTabletChangesCluster(t *testing.T) {
+	w := newWorld(t)
+	w.film(2, 4)
+	a := w.leasingAP()
+	r := a.lessee()
+	a.away.Store(true)
+	require.True(t, coversFilm(r.Tablet))
+	w.foundAnew()
+	r.withheld.List.Join(w.withheld.Load().Version().Cluster)
+	r.mustNotStart()
+}

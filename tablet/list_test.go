@@ -151,7 +151,7 @@ func TestAPurgedViewStaysEndedOnceTheListHasLostThePurge(t *testing.T) {
 			if isPurged {
 				h.requireEnded("purged")
 			} else {
-				h.requirePlays()
+				h.requireEnded("left the cluster")
 			}
 		})
 	}
@@ -204,7 +204,8 @@ func TestATabletForgetsWhatAnotherClusterWithItsKeysWithheld(t *testing.T) {
 				h.list().Revoke(stolenAP.Subject(), "")
 				c.meet(h)
 				h.start()
-				require.Equal(t, c.forgets, h.plays())
+				require.Equal(t, c.forgets, !h.withheld.IsBanned())
+				require.False(t, h.plays(), "no other cluster lets it go on")
 			})
 		})
 	}
@@ -229,31 +230,18 @@ func onlyToTheKnown(list withhold.Server) http.Handler {
 	})
 }
 
-func TestARevokedTabletThatReturnsFromATrialPlaysNothing(t *testing.T) {
-	for name, isRevoked := range map[string]bool{"the real cluster has revoked it": true, "only a third has": false} {
-		t.Run(name, func(t *testing.T) {
-			h := holdFilm(newWorld(t))
-			refusing := h.list()
-			if !isRevoked {
-				refusing = withholdtest.New(h.w.authority, "third")
-			}
-			h.passSite()
-			h.w.withheld.Store(withholdtest.New(h.w.authority, "trial"))
-			h.start(withCellular(h.w))
-			require.Equal(t, http.StatusOK, h.open("film").StatusCode)
-			require.Equal(t, h.list().Version().Cluster, h.withheld.List.Cluster())
+func TestARevokedTabletThatReturnsFromAnotherClusterPlaysNothing(t *testing.T) {
+	h := holdFilm(newWorld(t))
+	first := h.list()
+	h.passSite()
+	h.w.foundAnew()
+	h.start(withCellular(h.w))
+	require.Equal(t, http.StatusOK, h.open("film").StatusCode)
 
-			h.start()
-			h.links.ForbiddenByOrigin(revocationOf(refusing, "tablet/another"))
-			require.Equal(t, h.list().Version().Cluster, h.withheld.List.Cluster())
-			h.links.ForbiddenByOrigin(revocationOf(refusing, bus))
-			if isRevoked {
-				h.requireEnded("revoked")
-			} else {
-				h.requirePlays()
-			}
-		})
-	}
+	h.start()
+	h.links.ForbiddenByOrigin(revocationOf(first, bus))
+	require.False(t, h.withheld.IsBanned(), "that cluster may have given the name to another device")
+	h.requireEnded("left the cluster")
 }
 
 // playsBehindAHorizon has a restore lose a held film, and the restored origin drop a purge from its list.
@@ -292,12 +280,12 @@ func TestAHorizonEndsNoViewOnATabletThatHasHeardEveryPurge(t *testing.T) {
 	}
 }
 
-// backFromATrial holds a view of a film that a trial restore has open, and that the real cluster has purged.
-func backFromATrial(t *testing.T) *heldFilm {
+// backFromAnotherCluster holds a view of a film that another cluster with its keys has open, and that the real cluster has purged.
+func backFromAnotherCluster(t *testing.T) *heldFilm {
 	h := holdFilm(newWorld(t))
 	inService := h.list()
 	h.passSite()
-	h.w.withheld.Store(withholdtest.New(h.w.authority, "trial"))
+	h.w.withheld.Store(withholdtest.New(h.w.authority, "pilot"))
 	h.start(withCellular(h.w))
 	require.Equal(t, http.StatusOK, h.open("film").StatusCode)
 	require.Equal(t, h.list().Version().Cluster, h.withheld.List.Cluster())
@@ -307,11 +295,18 @@ func backFromATrial(t *testing.T) *heldFilm {
 	return h
 }
 
-func TestATabletThatReturnsFromATrialHeedsItsOriginsPurges(t *testing.T) {
+func TestATabletThatReturnsFromAnotherClusterHeedsItsOriginsPurges(t *testing.T) {
 	inVirtualTime(t, func(t *testing.T) {
-		h := backFromATrial(t)
+		h := backFromAnotherCluster(t)
 		h.start(withCellular(h.w))
-		require.Eventually(t, func() bool { return !h.plays() }, longEnough, 10*time.Millisecond)
+		require.Equal(t, http.StatusOK, h.open("film").StatusCode)
+		h.until(h.isLevel)
 		h.requireEnded("purged")
 	})
+}
+
+func TestAViewEndsWhenItsTabletLeavesItsCluster(t *testing.T) {
+	h := backFromAnotherCluster(t)
+	h.goTo(h.w.ap(&fakeAP{})).until(h.withheld.HasMetStranger)
+	h.requireEnded("left the cluster")
 }

@@ -1,13 +1,16 @@
 package tablet
 
 import (
+	"cmp"
 	"errors"
 	"io/fs"
 	"log/slog"
+	"slices"
 	"time"
 
 	"velmora.example/roadside.git/internal/api/fleetapi"
 	"velmora.example/roadside.git/internal/model/placement"
+	"velmora.example/roadside.git/internal/model/withheld"
 	"velmora.example/roadside.git/tablet/internal/spool"
 )
 
@@ -25,8 +28,25 @@ type placementRecord struct {
 	// The engine's lock guards these. saving is nil unless a newer record is being saved.
 	record *placement.Record
 	saving *recordSave
+	// cluster is the record's, or 0 if that is not known yet. Numbers of two clusters have no order.
+	cluster withheld.Cluster
 	// unsaved is the last number that could not be saved, so that the log says so once. It belongs to the save under way.
 	unsaved placement.Number
+}
+
+// savedRecord is the content of the record's files.
+type savedRecord struct {
+	placement.Record
+	Cluster withheld.Cluster `cbor:",omitzero"`
+}
+
+// followCluster forgets the record of a cluster that the tablet has left. The caller holds the lock.
+func (k *placementRecord) followCluster() {
+	ours := k.engine.withheld.List.Cluster()
+	if k.cluster.Differs(ours) {
+		k.record = nil
+	}
+	k.cluster = cmp.Or(ours, k.cluster)
 }
 
 // number is the placement that the tablet works under. It takes placed copies under no other.
@@ -45,10 +65,10 @@ type recordSave struct {
 	done  chan struct{}
 }
 
-// follow moves the tablet to a newer placement once the record is saved, since a restart must not take its number
+// follow moves the tablet to a newer placement of its own cluster once the record is saved, since a restart must not take its number
 // back. If the disk is slow, that is after the call. The caller doesn't hold the lock.
-func (k *placementRecord) follow(record *placement.Record) {
-	save := k.beginToFollow(record)
+func (k *placementRecord) follow(from *radio, record *placement.Record) {
+	save := k.beginToFollow(from, record)
 	if save == nil {
 		return
 	}
@@ -59,11 +79,16 @@ func (k *placementRecord) follow(record *placement.Record) {
 }
 
 // beginToFollow gives the save that is under way, or nil if the record is of no use.
-func (k *placementRecord) beginToFollow(record *placement.Record) *recordSave {
+func (k *placementRecord) beginToFollow(from *radio, record *placement.Record) *recordSave {
 	eng := k.engine
 	eng.mu.Lock()
 	defer eng.mu.Unlock()
-	if record == nil || !k.number().Less(record.Number) {
+	if record == nil || !from.isKnown.Load() { // The welcome brings it too.
+		return nil
+	}
+	k.followCluster()
+	cluster := cmp.Or(from.Cluster(), k.cluster)
+	if cluster.Differs(eng.withheld.List.Cluster()) || !k.number().Less(record.Number) {
 		return nil
 	}
 	if k.saving != nil { // If it is for another record, the next answer brings this one again.
@@ -78,20 +103,21 @@ func (k *placementRecord) beginToFollow(record *placement.Record) *recordSave {
 	k.saving = save
 	eng.spawn(func() {
 		defer close(save.done)
-		saved := k.save(record)
+		saved := k.save(savedRecord{*record, cluster})
 
 		eng.mu.Lock()
 		defer eng.mu.Unlock()
 		k.saving = nil
 		if saved && fleetapi.VerifyRecord(eng.cfg.Bundle, record) == nil { // Its key may have been retired meanwhile.
-			k.record = record
+			k.record, k.cluster = record, cluster
+			k.followCluster()
 			eng.lookAgain()
 		}
 	})
 	return save
 }
 
-func (k *placementRecord) save(record *placement.Record) (saved bool) {
+func (k *placementRecord) save(record savedRecord) (saved bool) {
 	err := k.engine.spool.KeepTwins(placementFile, record)
 	if err != nil && k.unsaved != record.Number {
 		k.unsaved = record.Number
@@ -100,27 +126,29 @@ func (k *placementRecord) save(record *placement.Record) (saved bool) {
 	return err == nil
 }
 
-// recall takes the newer of the sound records, and mends the other file.
+// recall takes the newer of the sound records of the tablet's cluster, and mends the other file.
 func (k *placementRecord) recall() {
-	var numbers []placement.Number
+	ours := k.engine.withheld.List.Cluster()
+	var found []savedRecord
 	for _, name := range []string{placementFile, placementTwin} {
-		record := new(placement.Record)
-		err := k.engine.spool.AwaitLoad(name, record)
+		var saved savedRecord
+		err := k.engine.spool.AwaitLoad(name, &saved)
 		if err == nil {
-			err = fleetapi.VerifyRecord(k.engine.cfg.Bundle, record)
+			err = fleetapi.VerifyRecord(k.engine.cfg.Bundle, &saved.Record)
 		}
-		if err != nil {
-			if !errors.Is(err, fs.ErrNotExist) {
-				slog.Warn("a saved placement number is of no use", "error", err)
-			}
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			slog.Warn("a saved placement number is of no use", "error", err)
+		}
+		if err != nil || saved.Cluster.Differs(ours) {
 			continue
 		}
-		numbers = append(numbers, record.Number)
-		if k.number().Less(record.Number) {
-			k.record = record
+		found = append(found, saved)
+		if k.number().Less(saved.Number) {
+			k.record, k.cluster = &saved.Record, cmp.Or(saved.Cluster, ours)
 		}
 	}
-	if len(numbers) == 1 || len(numbers) == 2 && numbers[0] != numbers[1] {
-		k.save(k.record)
+	isStale := func(saved savedRecord) bool { return saved.Number != k.number() || saved.Cluster != k.cluster }
+	if k.record != nil && (len(found) == 1 || slices.ContainsFunc(found, isStale)) {
+		k.save(savedRecord{*k.record, k.cluster})
 	}
 }

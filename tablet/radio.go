@@ -3,6 +3,7 @@ package tablet
 import (
 	"context"
 	"log/slog"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -25,6 +26,8 @@ type radio struct {
 	list   *withholding.Source
 	ap     int32
 	hailed bool
+	// isKnown is set once a welcome has said whose access point it is. It needs no lock.
+	isKnown atomic.Bool
 	// forwards bounds the guides and stagings under way. They wait on a backhaul, and would take all the calls that a connection has.
 	forwards *semaphore.Weighted
 	// manifests has the editions that have been sent, or are on their way. Each channel is closed at the end.
@@ -110,7 +113,9 @@ func (r *radio) hello(s *loader, looks []bidding.Look) {
 		welcome, err := eng.central.Hello(ctx, r.Client, hello)
 		eng.withheld.RefusedBy(r.list, err)
 		if err == nil {
-			eng.placement.follow(welcome.Record)
+			r.SetCluster(welcome.List.Cluster)
+			r.isKnown.Store(true)
+			eng.placement.follow(r, welcome.Record)
 		}
 		if err == nil && welcome.WantsManifest && s != nil {
 			r.awaitManifest(ctx, s.view.edition) // before the offer, and so before any request to relay
@@ -119,11 +124,13 @@ func (r *radio) hello(s *loader, looks []bidding.Look) {
 		eng.mu.Lock()
 		defer eng.mu.Unlock()
 		eng.links.NoteSitesAnswer(err)
+		if err != nil || welcome.List.Cluster.Differs(hello.List.Cluster) {
+			eng.visitor.report(hello.Views...)
+			eng.reporter.PutBack(hello.Report)
+		}
 		switch {
 		case err != nil:
 			slog.Debug("an access point did not welcome the tablet", "ap", r.Client.Identity().Name, "error", err)
-			eng.visitor.report(hello.Views...)
-			eng.reporter.PutBack(hello.Report)
 			r.lose() // a new connection looks again
 		case eng.radio == r:
 			r.welcomed(welcome)

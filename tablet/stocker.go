@@ -223,7 +223,7 @@ func (s *stocker) receive(r *radio, ask apapi.Ask, came *arrival) ([]byte, error
 	}
 	defer delivery.Close()
 	came.verdictTook = time.Since(asked)
-	s.engine.placement.follow(delivery.Record)
+	s.engine.placement.follow(r, delivery.Record)
 	came.Reader = delivery
 	b, err := wire.ReadAll(came, delivery.Length, title.MaxChunkBytes)
 	came.bytesTook = time.Since(asked) - came.verdictTook

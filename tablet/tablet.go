@@ -103,7 +103,7 @@ func (t *Tablet) makeSharedParts(cfg Config) {
 	t.meters = meter.New(t.tasks, t.spool, cfg.CellularCap)
 	ways := link.Config{
 		Bundle: cfg.Bundle, Tasks: t.tasks, Dial: cfg.Cellular.Dial, Wrap: cfg.Cellular.Wrap, Cap: t.meters.Allowance,
-		Ban: t.withheld.Ban, OnForbidden: t.withheld.RefusedByOrigin, OnDate: t.meters.NoteOriginsClock,
+		Cluster: t.withheld.List.Cluster, Ban: t.withheld.Ban, OnForbidden: t.withheld.RefusedByOrigin, OnDate: t.meters.NoteOriginsClock,
 	}
 	if cfg.Physics.CellularLinkMbps > 0 {
 		ways.Origins = cfg.Origins
@@ -112,7 +112,10 @@ func (t *Tablet) makeSharedParts(cfg Config) {
 	if t.links.Origin != nil {
 		t.withheld.UseOrigin(t.links.Origin)
 	}
-	t.central = settings.Open(settings.Config{Bundle: cfg.Bundle, Spool: t.spool, Links: t.links, Vehicle: cfg.Vehicle, Group: cfg.Group, SetCap: t.meters.Allowance.SetCentralLimit})
+	t.central = settings.Open(settings.Config{
+		Bundle: cfg.Bundle, Spool: t.spool, Links: t.links, Vehicle: cfg.Vehicle, Group: cfg.Group,
+		Cluster: t.withheld.List.Cluster, SetCap: t.meters.Allowance.SetCentralLimit,
+	})
 	t.catalog = catalog.Open(catalog.Config{
 		Bundle: cfg.Bundle, Tasks: t.tasks, Spool: t.spool, Links: t.links, Settings: t.central, Withheld: t.withheld,
 		Editions: cfg.editions(), Views: allViews{t}, Clock: t.meters, HearEra: t.keys.HearEra,

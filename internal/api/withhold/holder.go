@@ -3,7 +3,6 @@
 package withhold
 
 import (
-	"cmp"
 	"context"
 	"log/slog"
 	"math/rand/v2"
@@ -57,8 +56,7 @@ type state struct {
 	// Lost is set from finding the files damaged or incomplete until the whole list has come. FoundIn is that list's era.
 	Lost    bool   `cbor:"3,keyasint,omitempty"`
 	FoundIn uint32 `cbor:"4,keyasint,omitempty"`
-	// Home is the first cluster that the device has left with that credential.
-	Home withheld.Cluster `cbor:"5,keyasint,omitempty"`
+	// Key 5 has been used.
 }
 
 // Open puts the saved list in force. Nothing is saved unless Run is called.
@@ -207,37 +205,8 @@ func (h *Holder) Join(cluster withheld.Cluster) {
 			h.completed.Store(0)
 		}
 		h.list.Keep(cluster)
-		h.state.Home = cmp.Or(h.state.Home, h.state.Cluster)
-		if h.state.Credential != h.config.Credential {
-			h.state.Home = 0
-		}
 		h.state.Cluster, h.state.Credential = cluster, h.config.Credential
 	})
-}
-
-// Home gives the first cluster that the device has left since it was last enrolled, or 0.
-func (h *Holder) Home() withheld.Cluster {
-	h.mu.RLock()
-	defer h.mu.RUnlock()
-	if h.state.Credential != h.config.Credential {
-		return 0
-	}
-	return h.state.Home
-}
-
-// Recall takes another cluster's parts if they revoke the device, and it has come from that cluster, as to a trial restore.
-// It then goes back there. No other cluster's word will do, since one may have given that name to another device.
-func (h *Holder) Recall(signed originapi.Parts, self trust.Identity) (isRecalled bool) {
-	home := h.Home()
-	if home == 0 {
-		return false
-	}
-	theirs := Open(Config{Bundle: h.config.Bundle})
-	if theirs.Hear(signed) != nil || theirs.Cluster() != home || !theirs.Revokes(self) {
-		return false
-	}
-	h.Join(home)
-	return h.Hear(signed) == nil
 }
 
 // read answers a question about the list.

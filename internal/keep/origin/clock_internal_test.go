@@ -8,6 +8,7 @@ import (
 
 	"velmora.example/roadside.git/internal/api/originapi"
 	"velmora.example/roadside.git/internal/api/trust"
+	"velmora.example/roadside.git/internal/api/withhold"
 	"velmora.example/roadside.git/internal/keep/origin/catalogue"
 	"velmora.example/roadside.git/internal/keep/origin/peer"
 )
@@ -59,7 +60,7 @@ func TestAPassThatHasEndedByEitherOfTwoClocksCountsForNothing(t *testing.T) {
 	require.NoError(t, err)
 	pass, err := originapi.Lookup{Name: "film", State: originapi.Live, At: time.Now().Unix()}.Sign(authority)
 	require.NoError(t, err)
-	n := &passChecker{config: &Config{Authority: authority}, clock: newMajorityClock(peer.NewGroup([]string{"a:1", "b:1", "c:1"}, 2, nil))}
+	n := &passChecker{list: noList(), config: &Config{Authority: authority}, clock: newMajorityClock(peer.NewGroup([]string{"a:1", "b:1", "c:1"}, 2, nil))}
 	who := reader{Grounds: originapi.Grounds{Pass: pass}}
 	_, isGood := n.passOf(who)
 	require.True(t, isGood)
@@ -88,3 +89,5 @@ func TestAWrongClockThatHasLeftMakesNoMajorityWithALaterOne(t *testing.T) {
 		require.InDelta(t, departed.Hours(), present.doubt().Hours(), 1, "a right one that has left still settles the tie")
 	}
 }
+
+func noList() *ownList { return &ownList{Holder: withhold.Open(withhold.Config{})} }

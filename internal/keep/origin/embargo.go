@@ -44,10 +44,11 @@ func readerOf(r *http.Request, guard *wire.Guard) (reader, error) {
 
 func (who reader) isTrusted() bool { return who.isStaff || who.KeepsEmbargoes }
 
-// passChecker checks a pass's signature and its life. It needs no catalogue.
+// passChecker checks a pass's signature, its cluster and its life. It needs no catalogue.
 type passChecker struct {
 	clock  *majorityClock
 	config *Config
+	list   *ownList
 }
 
 // passOf gives what a reader's pass says, if that is within its life.
@@ -56,7 +57,7 @@ func (p *passChecker) passOf(who reader) (lookup originapi.Lookup, isGood bool) 
 		return lookup, false
 	}
 	lookup, err := who.Pass.Verify(p.config.Authority.Bundle)
-	return lookup, err == nil && lookup.IsGoodAt(p.clock.read().latest)
+	return lookup, err == nil && !lookup.List.Cluster.Differs(p.list.Cluster()) && lookup.IsGoodAt(p.clock.read().latest)
 }
 
 func (p *passChecker) clocksDifferOnPass(who reader) bool {

@@ -69,6 +69,8 @@ type Host struct {
 	Etcd *clientv3.Client
 	// Era is 1 in a new cluster, and higher after each restore from backup.
 	Era uint32
+	// Cluster tells it from other origins with the same keys.
+	Cluster withheld.Cluster
 	// Dir is the node's folder, in which a mounted part may have one of its own.
 	Dir string
 	// Memory is as in Config.

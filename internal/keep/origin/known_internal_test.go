@@ -22,7 +22,7 @@ func TestKnownIssueAPassEndsEarlyInATieOfClocks(t *testing.T) {
 	require.NoError(t, err)
 	clock := newMajorityClock(peer.NewGroup([]string{"a:1", "b:1", "c:1"}, 2, nil))
 	clock.readings[clock.group.All[0]] = voterWith(t, twoDays, 0)
-	n := &passChecker{config: &Config{Authority: authority}, clock: clock}
+	n := &passChecker{list: noList(), config: &Config{Authority: authority}, clock: clock}
 	_, isGood := n.passOf(reader{Grounds: originapi.Grounds{Pass: pass}})
 	known.Bug(t, isGood, "a pass of a minute ago counts for nothing, beside one clock that is two days ahead")
 }

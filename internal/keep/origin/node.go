@@ -127,7 +127,7 @@ func (n *Node) open(ctx context.Context) (err error) {
 	n.list, n.clock = openOwnList(c, n.group, &n.guard), newMajorityClock(n.group)
 	n.bucket = &bucketStatus{config: c, group: n.group}
 	n.chunks = &chunkReader{gates: &n.gates, outlines: n.outlines, stores: n.stores, titles: n.titles}
-	n.passes = &passChecker{clock: n.clock, config: c}
+	n.passes = &passChecker{clock: n.clock, config: c, list: n.list}
 	n.hasOwnRevocations.Store(n.list.savesBeforeAnswering() && n.list.WasSaved())
 	n.guard.Refresh = func(ctx context.Context) error {
 		if err := n.catchUp(ctx); err != nil {

@@ -181,7 +181,10 @@ func (t returns) inherit(ctx context.Context, votes bool) error {
 		// The cluster may have been founded anew beside it, before the restore that the operator means to make.
 		unordered = t.held.Before(withheld.Forever, oldest)
 	}
-	if cluster := t.held.Cluster(); cluster != 0 && cluster != ours.Cluster {
+	switch isForeign := t.held.Cluster().Differs(ours.Cluster); {
+	case isForeign && !votes: // It has only been pointed at other voters.
+		lost, unordered = nil, nil
+	case isForeign:
 		lost = slices.DeleteFunc(lost, func(e withheld.Entry) bool { return e.Kind != withheld.Credential })
 	}
 	if carried := t.authority.Carried(); carried != nil && carried.Version.Era < ours.Era {

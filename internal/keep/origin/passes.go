@@ -17,7 +17,7 @@ func (s *lookupServer) renewPass(w http.ResponseWriter, r *http.Request) error {
 		return err
 	}
 	old, err := grounds.Pass.Verify(s.config.Authority.Bundle.WithRetired())
-	if err != nil {
+	if err != nil || old.List.Cluster.Differs(s.catalogue.Withheld.Version().Cluster) {
 		return errNoRenewal
 	}
 	err = s.gates.askEtcd(r.Context(), s.catalogue.Sync)

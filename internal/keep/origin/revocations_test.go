@@ -2,6 +2,7 @@ package origin_test
 
 import (
 	"context"
+	"fmt"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -177,5 +178,37 @@ func TestALoneNodeAcknowledgesNoRevocationThatItCanNeitherSaveNorNote(t *testing
 			require.NoError(t, os.MkdirAll(filepath.Join(c.Configs[0].Dir, name, "in the way"), 0o700))
 		}
 		require.ErrorContains(t, revoke("stolen"), "a start on a full disk would not know")
+	})
+}
+
+func TestWhatIsHandedBackOfCredentialsIsLoggedOnce(t *testing.T) {
+	origintest.InVirtualTime(t, func(t *testing.T) {
+		w := newCredentialWorld(t, 0)
+		again := originapi.Subject{Role: trust.RoleOperator, Name: "ana"}
+		w.enrol(again)
+		w.backUp()
+		w.enrol(again)
+		want := map[string][]string{"the end of earlier credentials, which a restore had undone": {"operator/ana"}}
+		const revoked = "a revocation, which a restore had undone"
+		for i := range 70 { // That takes several transactions.
+			name := fmt.Sprint("stolen-", i)
+			require.NoError(t, w.Operator.Revoke(t.Context(), originapi.Subject{Role: trust.RoleTablet, Name: name}))
+			want[revoked] = append(want[revoked], "tablet/"+name)
+		}
+		w.catchUp(w.aps[0])
+		w.catchUp(w.aps[1])
+		restoreInPlace(t, w.Cluster, w.backups[0].dir)
+		w.catchUp(w.aps[0])
+		w.catchUp(w.aps[1])
+		logged := map[string][]string{}
+		require.NoError(t, w.Operator.Audit(t.Context(), time.Time{}, func(a originapi.Action) error {
+			if a.What == "reinstate" {
+				logged[a.Detail] = append(logged[a.Detail], a.Objects...)
+			}
+			return nil
+		}))
+		for detail, subjects := range want {
+			require.ElementsMatch(t, subjects, logged[detail], detail)
+		}
 	})
 }

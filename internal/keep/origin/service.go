@@ -42,7 +42,7 @@ func (n *Node) serve(ctx context.Context, etcd *clientv3.Client) error {
 			_ = s.catalogue.Credentials.RecordKeyStep(s.issuer.asItself(ctx), n.config.Authority)
 		}
 		n.clock.awaitSecondOpinion(ctx)
-		s.host.Era = s.catalogue.Era()
+		s.host.Era, s.host.Cluster = s.catalogue.Era(), s.catalogue.Withheld.Version().Cluster
 		var run func(context.Context) error
 		if n.config.Mount != nil {
 			run, err = n.config.Mount(ctx, s.host)

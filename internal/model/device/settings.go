@@ -16,6 +16,7 @@ import (
 
 	"velmora.example/roadside.git/internal/base/numeral"
 	"velmora.example/roadside.git/internal/media/display"
+	"velmora.example/roadside.git/internal/model/withheld"
 )
 
 // Values has settings by name. A device passes over any that it doesn't know or can't read.
@@ -50,6 +51,8 @@ type Settings struct {
 	Values Values `cbor:"2,keyasint,omitempty"`
 	// Groups has the values for named groups of tablets.
 	Groups map[string]Values `cbor:"3,keyasint,omitempty"`
+	// Cluster is the origin's, in the tablets' settings. Stamps of two clusters have no order.
+	Cluster withheld.Cluster `cbor:"4,keyasint,omitempty"`
 }
 
 // A Setting has the name, and takes the values, of one of a device's flags. None holds an address, a credential or

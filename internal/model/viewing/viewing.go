@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"velmora.example/roadside.git/internal/media/title"
+	"velmora.example/roadside.git/internal/model/withheld"
 )
 
 const (
@@ -141,6 +142,8 @@ type Claim struct {
 	// Tablet is the name of the tablet's credential. Only an access point is believed, and it adds that only to a
 	// claim with no titles, so the origin is not told who watches what.
 	Tablet string `cbor:"5,keyasint,omitempty"`
+	// Cluster is the tablet's at the time of sending. No other counts the claim.
+	Cluster withheld.Cluster `cbor:"6,keyasint,omitempty"`
 }
 
 // Titles names all that a claim has time of.

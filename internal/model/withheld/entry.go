@@ -23,6 +23,9 @@ import (
 // Cluster tells apart origins that have the same keys. A restored origin keeps its backup's. It is 0 if unknown.
 type Cluster uint64
 
+// Differs reports two clusters that are both known, and not the same. The word of one counts for nothing in the other.
+func (c Cluster) Differs(other Cluster) bool { return c != 0 && other != 0 && c != other }
+
 // ClusterOf takes the word that was drawn when a cluster was founded.
 func ClusterOf(lineage string) Cluster { return Cluster(hashOf("cluster " + lineage)) }
 

@@ -36,6 +36,9 @@ func (g *greeter) hello(r *http.Request, h apapi.Hello) (apapi.Welcome, error) {
 	if len(h.Looks) > apapi.MaxLooks {
 		return apapi.Welcome{}, wire.Errorf(http.StatusBadRequest, "a hello may look at %d tracks, not %d", apapi.MaxLooks, len(h.Looks))
 	}
+	if h.List.Cluster.Differs(g.list.Cluster()) { // The tablet keeps these for its own cluster.
+		h.Record, h.Views, h.Report, h.CheckIn = nil, nil, nil, nil
+	}
 	if err := g.meet(r.Context(), h.Record, h.Proof); err != nil {
 		return apapi.Welcome{}, err
 	}

@@ -18,6 +18,7 @@ import (
 	"velmora.example/roadside.git/internal/media/title"
 	"velmora.example/roadside.git/internal/model/bidding"
 	"velmora.example/roadside.git/internal/model/duty"
+	"velmora.example/roadside.git/internal/model/withheld"
 )
 
 // plain makes a request as curl would.
@@ -245,5 +246,27 @@ func TestBadRequestsGetClearErrors(t *testing.T) {
 		}
 		_, err := New(s.config)
 		require.ErrorContains(t, err, "another access point is using it")
+	})
+}
+
+func TestAnotherClustersTabletSwitchesNoSite(t *testing.T) {
+	inVirtualTime(t, func(t *testing.T, o *testOrigin) {
+		s, before, after := o.site(0), o.publish("a", 1, 5, 1000), o.publish("b", 1, 5, 1000)
+		active, pending := o.part(duty.Origin, before), o.part(duty.Origin, after)
+		first, second := o.place(0, 1, active), o.record(2, pending)
+		o.order(0, duty.Order{Record: *first, Active: active, Pending: pending})
+		eventually(t, func() bool { return o.settled(0) })
+		o.silent.Store(true)
+		numberFor := func(cluster withheld.Cluster) uint64 {
+			hello := apapi.Hello{Record: second, List: withheld.Version{Cluster: cluster}}
+			_, err := s.visit(1, nil).Hello(t.Context(), hello)
+			require.NoError(t, err)
+			time.Sleep(time.Second)
+			welcome, err := s.visit(1, nil).Hello(t.Context(), hello)
+			require.NoError(t, err)
+			return welcome.Number.Serial
+		}
+		require.Equal(t, first.Number.Serial, numberFor(withheld.ClusterOf("another")))
+		require.Equal(t, second.Number.Serial, numberFor(s.list.Cluster()))
 	})
 }

@@ -159,7 +159,7 @@ func unpackSettings(value []byte) (s deviceSettings, err error) {
 }
 
 func (s deviceSettings) forTablets(host *origin.Host) trust.Signed {
-	settings := device.Settings{Stamp: device.Stamp{Era: host.Era, At: s.TabletsAt}, Values: s.values(true, ""), Groups: s.groups()}
+	settings := device.Settings{Stamp: device.Stamp{Era: host.Era, At: s.TabletsAt}, Values: s.values(true, ""), Groups: s.groups(), Cluster: host.Cluster}
 	return fleetapi.SignSettings(host.Authority, settings)
 }
 

@@ -53,6 +53,9 @@ func (v *viewingTime) takeClaim(r *http.Request, claim viewing.Claim) (viewing.R
 	if err != nil {
 		return viewing.Receipt{}, wire.Errorf(http.StatusBadRequest, "%v", err)
 	}
+	if claim.Cluster.Differs(v.node.host.Cluster) {
+		return viewing.Receipt{}, wire.Errorf(http.StatusConflict, "the claim is for another cluster with the same keys")
+	}
 	sender, name := claimantOf(r, &claim)
 	err = v.salvage.findSaves()
 	if err != nil {

@@ -13,6 +13,7 @@ import (
 	"velmora.example/roadside.git/internal/api/originapi"
 	"velmora.example/roadside.git/internal/media/title"
 	"velmora.example/roadside.git/internal/model/lease"
+	"velmora.example/roadside.git/internal/model/withheld"
 	"velmora.example/roadside.git/tablet/internal/link"
 	"velmora.example/roadside.git/tablet/internal/spool"
 	"velmora.example/roadside.git/tablet/internal/task"
@@ -94,13 +95,14 @@ func (l *leases) renew(r *link.Site, last *originapi.HeldLease, asked time.Durat
 	defer cancel()
 	settings := l.central.InForce()
 	next, err := last.Renew(ctx, l.bundle, r.Client)
+	if err == nil && !l.heed(next.List, next.Settings, settings) {
+		err = withheld.ErrOtherCluster
+	}
 	if err != nil {
 		slog.Debug("no lease came", "error", err)
 		l.renewIn(rand.N(cmp.Or(last.Term/retriesATerm, link.DownloadRetry)))
 		return
 	}
-	l.central.TakeCurrent(next.Settings, settings)
-	l.withheld.AnsweredWith(next.List)
 	l.take(next, asked)
 	if next.Mark.Root != last.Mark.Root {
 		_ = l.spool.Save(leasedFile, savedCatalogue{next.Mark, next.Catalogue.Entries()}) // It only spares a download.
@@ -206,7 +208,7 @@ func (l *leases) cover(name string) (answer signedLookup, isCovered bool) {
 	}
 	heard, wasHeard := l.heard[name]
 	isOvertaken := wasHeard && heard.manifest != extract.Entry.Manifest
-	if isOvertaken || l.links.Refusal() != nil {
+	if isOvertaken || l.held.List.Cluster.Differs(l.withheld.List.Cluster()) || l.links.Refusal() != nil {
 		return answer, false
 	}
 	pass, err := l.held.Pass(extract)

@@ -8,6 +8,7 @@ import (
 
 	"velmora.example/roadside.git/internal/api/originapi"
 	"velmora.example/roadside.git/internal/api/trust"
+	"velmora.example/roadside.git/internal/model/withheld"
 	"velmora.example/roadside.git/tablet/internal/link"
 	"velmora.example/roadside.git/tablet/internal/settings"
 	"velmora.example/roadside.git/tablet/internal/task"
@@ -30,6 +31,8 @@ type signedLookup struct {
 	signed []byte
 	// isLeased says that signed is a lease's pass, and no answer.
 	isLeased bool
+	// isHeeded says that the answer was of the tablet's cluster when it came.
+	isHeeded bool
 	// dated is about when the origin's clock read At.
 	dated time.Time
 }
@@ -58,10 +61,19 @@ func (l *lookups) lookUpBy(ctx context.Context, w link.Way, q question) (a signe
 	}
 	if err == nil {
 		a.dated = time.Now()
-		l.central.TakeCurrent(a.Settings, q.settings)
-		l.withheld.AnsweredWith(a.List)
+		a.isHeeded = l.heed(a.List, a.Settings, q.settings)
 	}
 	return a, err
+}
+
+// heed takes what comes with a look-up or a lease, unless that is another cluster's. whenAsked is as for TakeCurrent.
+func (l *lookups) heed(list withheld.Version, given *trust.Signed, whenAsked *settings.Signed) (isOurs bool) {
+	if !l.withheld.List.Meet(list.Cluster) {
+		return false
+	}
+	l.central.TakeCurrent(given, whenAsked)
+	l.withheld.AnsweredWith(list)
+	return true
 }
 
 // askIfAccepted makes one look-up over cellular, for the origin's word on the tablet's credential.

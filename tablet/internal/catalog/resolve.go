@@ -66,6 +66,9 @@ func (c *Catalog) lookUpLive(ctx context.Context, name string) (current signedLo
 	} else if err == nil {
 		c.cfg.Clock.NoteOriginsClock(time.Unix(current.At, 0))
 		c.cfg.Withheld.StartsBy(ctx, current.Lookup)
+		if !current.isHeeded {
+			c.lookups.heed(current.List, current.Settings, nil)
+		}
 	}
 	switch {
 	case err != nil:

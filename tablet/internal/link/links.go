@@ -16,6 +16,7 @@ import (
 	"velmora.example/roadside.git/internal/api/originapi"
 	"velmora.example/roadside.git/internal/api/trust"
 	"velmora.example/roadside.git/internal/api/wire"
+	"velmora.example/roadside.git/internal/model/withheld"
 	"velmora.example/roadside.git/tablet/internal/task"
 )
 
@@ -46,6 +47,8 @@ type Cap interface {
 type Config struct {
 	Bundle *trust.Bundle
 	Tasks  *task.Group
+	// Cluster gives the tablet's, or 0.
+	Cluster func() withheld.Cluster
 	// Origins is empty without cellular. Dial and Wrap lead to them, and may be nil.
 	Origins []string
 	Dial    wire.DialFunc
@@ -91,7 +94,14 @@ type Site struct {
 	lookUps path
 	// welcomed is set once the access point has answered a hello.
 	welcomed atomic.Bool
+	cluster  atomic.Uint64
 }
+
+// SetCluster takes the one that a welcome names.
+func (s *Site) SetCluster(named withheld.Cluster) { s.cluster.Store(uint64(named)) }
+
+// Cluster is 0 until the access point has named one.
+func (s *Site) Cluster() withheld.Cluster { return withheld.Cluster(s.cluster.Load()) }
 
 // New connects to nothing yet.
 func New(cfg Config) *Links {

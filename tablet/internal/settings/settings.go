@@ -3,6 +3,7 @@ package settings
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -21,6 +22,7 @@ import (
 	"velmora.example/roadside.git/internal/base/pause"
 	"velmora.example/roadside.git/internal/base/version"
 	"velmora.example/roadside.git/internal/model/device"
+	"velmora.example/roadside.git/internal/model/withheld"
 	"velmora.example/roadside.git/tablet/internal/link"
 	"velmora.example/roadside.git/tablet/internal/spool"
 	"velmora.example/roadside.git/tablet/internal/task"
@@ -40,7 +42,7 @@ const (
 	checkInWithin = 45 * time.Second
 )
 
-var errSettingsLost = errors.New("the tablet's central settings are damaged, and the origin has yet to give them again")
+var errSettingsLost = errors.New("the tablet's central settings are damaged or another cluster's, and the origin has yet to give them again")
 
 // Central keeps the tablet on the origin's list of devices, and under the settings that operators have made there.
 // Every look-up and lease has the settings, so no view begins under older ones than it does.
@@ -59,7 +61,8 @@ type Central struct {
 	overruled device.Stamp
 }
 
-// Signed are settings, with the origin's signature. Once they are in force, Values are those for the tablet's group.
+// Signed are settings, with the origin's signature. Once they are in force, Values are those for the tablet's group, and
+// Cluster is the tablet's own if they name none.
 type Signed struct {
 	device.Settings
 	signed trust.Signed
@@ -71,6 +74,8 @@ type Config struct {
 	Spool          *spool.Store
 	Links          *link.Links
 	Vehicle, Group string
+	// Cluster gives the tablet's, or 0. It takes no other's settings.
+	Cluster func() withheld.Cluster
 	// SetCap is given the central cap on cellular, which is 0 for none.
 	SetCap func(int64)
 }
@@ -96,7 +101,21 @@ func Open(cfg Config) *Central {
 	if first.Stamp != twin.Stamp {
 		c.saver.Changed()
 	}
+	c.FollowCluster()
 	return c
+}
+
+// FollowCluster drops the settings of a cluster that the tablet has left. They count as lost until the new one has told
+// its own, since those may have limits too. The files stay until then, so that a restart finds the same.
+func (c *Central) FollowCluster() {
+	c.taking.Lock()
+	defer c.taking.Unlock()
+	if c.held.Load().Cluster.Differs(c.cfg.Cluster()) {
+		c.areLost.Store(true)
+		c.enforce(&Signed{})
+		c.overruled = device.Stamp{}
+		c.checkedIn.Store(nil)
+	}
 }
 
 // InForce gives the settings as they are now.
@@ -119,6 +138,9 @@ func (c *Central) load(name string) (*Signed, error) {
 
 func (c *Central) enforce(settings *Signed) {
 	settings.Values = settings.For(c.cfg.Group)
+	if settings.signed.Signature != nil {
+		settings.Cluster = cmp.Or(settings.Cluster, c.cfg.Cluster())
+	}
 	c.held.Store(settings)
 	limit, _ := device.CellularCap.In(settings.Values)
 	c.cfg.SetCap(limit)
@@ -147,31 +169,37 @@ func (c *Central) stampToBeat() device.Stamp {
 func (c *Central) Take(signed trust.Signed) { c.takeAfter(nil, signed) }
 
 // takeAfter is take for settings that the origin is known to have given after some others, which may be nil. They replace
-// those whatever the stamps say, since a cluster that is founded anew begins its stamps again.
-func (c *Central) takeAfter(earlier *Signed, signed trust.Signed) {
+// those whatever the stamps say, since those may be from an era that has been given up. It reports another cluster's, which it leaves.
+func (c *Central) takeAfter(earlier *Signed, signed trust.Signed) (isForeign bool) {
+	c.FollowCluster()
 	c.taking.Lock()
 	defer c.taking.Unlock()
 	settings, err := fleetapi.VerifySettings(c.cfg.Bundle, signed)
 	switch {
 	case err != nil:
-		return
+		return false
+	case settings.Cluster.Differs(c.cfg.Cluster()):
+		return true
 	case c.held.Load() == earlier && settings.Stamp != earlier.Stamp:
 		c.overruled = earlier.Stamp
 	case settings.Stamp == c.overruled || !settings.Stamp.Succeeds(c.stampToBeat()):
-		return
+		return false
 	}
 	c.enforce(&Signed{settings, signed})
 	c.checkedIn.Store(nil)
 	slog.Info("the central settings have changed", "settings", c.held.Load().Values)
 	c.areLost.Store(false)
 	c.saver.Changed()
+	return false
 }
 
 // TakeCurrent takes the settings in an answer of the origin's to this tablet. They are nil if none were ever made.
 // If the answer has the tablet's nonce, whenAsked is what it held when it drew that.
 func (c *Central) TakeCurrent(signed *trust.Signed, whenAsked *Signed) {
-	if signed != nil && !bytes.Equal(signed.Signature, c.held.Load().signed.Signature) {
-		c.takeAfter(whenAsked, *signed)
+	c.FollowCluster()
+	isNews := signed != nil && !bytes.Equal(signed.Signature, c.held.Load().signed.Signature)
+	if isNews && c.takeAfter(whenAsked, *signed) {
+		return
 	}
 	if c.areLost.Swap(false) {
 		c.saver.Changed()
@@ -208,7 +236,7 @@ func (c *Central) delivered(checkIn *device.CheckIn) {
 	}
 }
 
-// Hello greets an access point, with a check-in if one is due, and takes any settings that come back.
+// Hello greets an access point, with a check-in if one is due, and takes any settings that come back from its own cluster.
 func (c *Central) Hello(ctx context.Context, client *apapi.Client, hello apapi.Hello) (apapi.Welcome, error) {
 	c.greeted.Store(true)
 	hello.Settings = c.held.Load().Stamp
@@ -216,7 +244,7 @@ func (c *Central) Hello(ctx context.Context, client *apapi.Client, hello apapi.H
 		hello.CheckIn, hello.Settings = c.checkIn(), c.stampToBeat()
 	}
 	welcome, err := client.Hello(ctx, hello)
-	if err != nil {
+	if err != nil || welcome.List.Cluster.Differs(c.cfg.Cluster()) {
 		return welcome, err
 	}
 	if welcome.CheckedIn {

@@ -24,6 +24,8 @@ import (
 var (
 	errPurged  = fmt.Errorf("%w: the title has been purged", link.ErrRefused)
 	errRevoked = fmt.Errorf("%w to this tablet, since it was revoked", link.ErrRefused)
+	// errClusterLeft ends a view of which the tablet would hear no purge.
+	errClusterLeft = fmt.Errorf("%w: the tablet has left the cluster in which this view began", link.ErrRefused)
 	// errBanned is errRevoked for a view that has yet to begin.
 	errBanned   = wire.Errorf(http.StatusForbidden, "the origin has revoked this tablet's credential")
 	errListLost = errors.New("the tablet's list of what is withheld is damaged, and has yet to come again")
@@ -75,6 +77,8 @@ func (w *rules) Ends(p Permit) error {
 		return errPurged
 	case w.IsBanned():
 		return errRevoked
+	case p.Given.Cluster.Differs(w.List.Cluster()):
+		return errClusterLeft
 	case p.isRecalled && w.List.IsLost(): // The tablet may have known of either.
 		return errListLost
 	}
@@ -133,7 +137,7 @@ func (w *rules) noteAnswer(given withheld.Version) (isOurs bool) {
 func (w *rules) hearRefusal(refusal error) (hadProof bool) {
 	proof := wire.ProofIn(refusal)
 	err := w.List.Hear(proof)
-	if err != nil && !w.List.Recall(proof, w.self) {
+	if err != nil {
 		slog.Debug("the proof of a revocation was not taken", "error", err)
 	} else if proof != nil {
 		w.List.Meet(w.List.Cluster())

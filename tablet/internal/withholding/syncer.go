@@ -173,15 +173,9 @@ func (k *Syncer) take(ctx context.Context, from *Source) error {
 	if !errors.Is(err, withheld.ErrOtherCluster) {
 		return err
 	}
-	if k.List.Recall(signed, k.self) {
-		return nil
-	}
 	parts, err := withhold.Verify(k.bundle, signed[:1])
 	if err != nil {
 		return err
-	}
-	if home := k.List.Home(); from == k.origin && parts[0].To.Cluster == home { // A site's word would let a stolen one empty the list.
-		k.List.Join(home)
 	}
 	if k.List.Meet(parts[0].To.Cluster) {
 		return k.List.Take(signed)
@@ -254,7 +248,6 @@ func (k *Syncer) StartsBy(ctx context.Context, answer originapi.Lookup) {
 		k.AwaitVersion(ctx, answer.List)
 	case answer.State == originapi.Live && answer.List.Cluster != k.List.Cluster():
 		k.List.Join(answer.List.Cluster)
-		k.AnsweredWith(answer.List)
 	}
 }
 

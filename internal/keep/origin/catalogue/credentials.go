@@ -166,17 +166,23 @@ func (c *Credentials) spent(authority *trust.Authority, subject string) bool {
 // nothing here, as in a list beside which the cluster was founded anew, they speak only of subjects that are unknown.
 func (c *Credentials) Reinstate(ctx context.Context, authority *trust.Authority, entries []withheld.Entry, onlyUnknown bool) error {
 	entries = slices.DeleteFunc(slices.Clone(entries), func(e withheld.Entry) bool { return e.Kind != withheld.Credential })
-	for some := range slices.Chunk(entries, maxOps/writesToEnd) {
-		_, lacking := c.reinstatements(authority, some, onlyUnknown)
-		if len(lacking) == 0 { // What the mirror has, etcd has.
+	const logEntries = 2
+	for some := range slices.Chunk(entries, (maxOps-logEntries)/writesToEnd) {
+		if len(c.reinstatementOf(authority, some, onlyUnknown).ops) == 0 { // What the mirror has, etcd has.
 			continue
 		}
 		err := c.mirror.Update(ctx, func() error {
-			conditions, ops := c.reinstatements(authority, some, onlyUnknown)
-			if len(ops) == 0 {
+			r := c.reinstatementOf(authority, some, onlyUnknown)
+			if len(r.ops) == 0 {
 				return nil
 			}
-			return c.mirror.write(ctx, conditions, ops...)
+			if len(r.revoked) > 0 {
+				r.ops = append(r.ops, c.log.logged(ctx, "reinstate", "a revocation, which a restore had undone", r.revoked...))
+			}
+			if len(r.replaced) > 0 {
+				r.ops = append(r.ops, c.log.logged(ctx, "reinstate", "the end of earlier credentials, which a restore had undone", r.replaced...))
+			}
+			return c.mirror.write(ctx, r.conditions, r.ops...)
 		})
 		if err == nil {
 			err = c.mirror.Sync(ctx)
@@ -188,9 +194,25 @@ func (c *Credentials) Reinstate(ctx context.Context, authority *trust.Authority,
 	return nil
 }
 
-func (c *Credentials) reinstatements(authority *trust.Authority, entries []withheld.Entry, onlyUnknown bool) (conditions []clientv3.Cmp, ops []clientv3.Op) {
+// A reinstatement is one transaction of Reinstate.
+type reinstatement struct {
+	conditions []clientv3.Cmp
+	ops        []clientv3.Op
+	// revoked are the subjects that it leaves with no good credential, and replaced those that it leaves with one.
+	revoked, replaced []string
+}
+
+func (c *Credentials) reinstatementOf(authority *trust.Authority, entries []withheld.Entry, onlyUnknown bool) (r reinstatement) {
 	c.mirror.mu.RLock()
 	defer c.mirror.mu.RUnlock()
+	end := func(subject, serial string, since trust.ListVersion) {
+		r.ops = append(r.ops, c.end(authority, subject, serial, since)...)
+		if serial == "" {
+			r.revoked = append(r.revoked, subject)
+		} else {
+			r.replaced = append(r.replaced, subject)
+		}
+	}
 	for _, e := range entries {
 		subject := e.Subject
 		_, listed := c.ended.rows[subject]
@@ -200,11 +222,11 @@ func (c *Credentials) reinstatements(authority *trust.Authority, entries []withh
 		}
 		switch {
 		case ours.Less(theirs) || ours == theirs && !listed:
-			ops = append(ops, c.end(authority, subject, e.Serial, theirs)...)
+			end(subject, e.Serial, theirs)
 		case !listed: // An earlier release enrolled it after the restore, as if for the first time.
-			ops = append(ops, c.end(authority, subject, c.serials.rows[subject].value, ours)...)
+			end(subject, c.serials.rows[subject].value, ours)
 		}
-		conditions = append(conditions, c.serials.unchanged(subject))
+		r.conditions = append(r.conditions, c.serials.unchanged(subject))
 	}
-	return conditions, ops
+	return r
 }
