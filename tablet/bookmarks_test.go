@@ -19,7 +19,7 @@ func TestAClearedHistoryIsSavedOnceTheDiskTakesIt(t *testing.T) {
 	aside := filepath.Join(t.TempDir(), "aside")
 	require.NoError(t, os.Rename(file, aside))
 	require.NoError(t, os.MkdirAll(filepath.Join(file, "in the way"), 0o700))
-	require.Equal(t, http.StatusInternalServerError, w.call(http.MethodDelete, bookmarks, "").StatusCode)
+	require.Equal(t, http.StatusServiceUnavailable, w.call(http.MethodDelete, bookmarks, "").StatusCode)
 
 	resume := r.seats.Own.Bookmarks.PauseSaves() // No save comes between the two.
 	require.NoError(t, os.RemoveAll(file))
@@ -38,8 +38,8 @@ func TestAClearingThatWasCutShortIsFinishedByItsRepeat(t *testing.T) {
 	aside := filepath.Join(t.TempDir(), "aside")
 	require.NoError(t, os.Rename(file, aside))
 	require.NoError(t, os.MkdirAll(filepath.Join(file, "in the way"), 0o700))
-	require.Equal(t, http.StatusInternalServerError, w.call(http.MethodDelete, r.address()+clearing, "").StatusCode)
-	require.Equal(t, http.StatusInternalServerError, w.call(http.MethodDelete, r.address()+clearing, "").StatusCode, "it is not done yet")
+	require.Equal(t, http.StatusServiceUnavailable, w.call(http.MethodDelete, r.address()+clearing, "").StatusCode)
+	require.Equal(t, http.StatusServiceUnavailable, w.call(http.MethodDelete, r.address()+clearing, "").StatusCode, "it is not done yet")
 	r.halt()
 
 	require.NoError(t, os.RemoveAll(file))

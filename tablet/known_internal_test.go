@@ -9,7 +9,6 @@ import (
 	"net/netip"
 	"os"
 	"os/exec"
-	"path/filepath"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -153,25 +152,6 @@ func TestKnownIssueOnePassengerCanTakeAllTurns(t *testing.T) {
 	b.seats.FillTurns(netip.MustParseAddr(router))
 	status := b.phone(router).opens(TitlePath("film"))
 	known.Bug(t, status == http.StatusFound, "a newcomer behind the same router gets %d", status)
-}
-
-func TestKnownIssueASeatThatOneStartCannotReadIsForgotten(t *testing.T) {
-	w := newWorld(t)
-	b := w.box()
-	p := b.phone("10.0.0.2")
-	p.must(http.MethodPut, "/bookmarks/film", `{"seconds": 5}`)
-	b.halt()
-	records, err := filepath.Glob(filepath.Join(b.spool.Folder(), "seats", "*.seat"))
-	require.NoError(t, err)
-	require.Len(t, records, 1)
-	whole, err := os.ReadFile(records[0])
-	require.NoError(t, err)
-	require.NoError(t, os.WriteFile(records[0], nil, 0o600))
-	b.restart()
-	b.halt()
-	require.NoError(t, os.WriteFile(records[0], whole, 0o600))
-	b.restart()
-	known.Bug(t, strings.Contains(p.get("/bookmarks"), "film"), "its bookmarks are gone, though its file can be read again")
 }
 
 // The tablet can't tell a manifest that has stopped for good from one that pauses while a link is joined again.

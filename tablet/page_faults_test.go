@@ -95,7 +95,7 @@ func TestSubtitlesThatCantBeFetchedSaySoAndComeLater(t *testing.T) {
 	s.intercept(func(w http.ResponseWriter, r *http.Request) bool {
 		fails := strings.HasSuffix(r.URL.Path, "fr.vtt") && !back.Load()
 		if fails {
-			wire.WriteError(w, r, server.Unavailable(w, link.ErrNoAccessPoint))
+			wire.WriteError(w, r, server.Refuse(w, link.ErrNoAccessPoint))
 		}
 		return fails
 	})
@@ -156,7 +156,7 @@ func TestThePageActsOnTheFirstRefusal(t *testing.T) {
 			s.intercept(func(rw http.ResponseWriter, r *http.Request) bool {
 				revoked := c.status == http.StatusForbidden && strings.HasPrefix(r.URL.Path, "/titles/")
 				if revoked { // The tablet itself takes 7.5 s to be sure.
-					wire.WriteError(rw, r, server.Unavailable(rw, wire.Errorf(c.status, "refused")))
+					wire.WriteError(rw, r, server.Refuse(rw, wire.Errorf(c.status, "refused")))
 				}
 				return revoked
 			})

@@ -140,7 +140,7 @@ func TestThePageKeepsItsViewWhileAChunkCantBeHad(t *testing.T) {
 			begun.Add(1)
 		}
 		if refusing.Load() && strings.HasSuffix(r.URL.Path, ".ts") {
-			return server.Unavailable(w, fmt.Errorf("%w, and %w", ErrCellularCap, link.ErrNoAccessPoint))
+			return server.Refuse(w, fmt.Errorf("%w, and %w", ErrCellularCap, link.ErrNoAccessPoint))
 		}
 		tablet.ServeHTTP(w, r)
 		return nil

@@ -83,7 +83,7 @@ func New(cfg Config) (*Tablet, error) {
 	t.makeSharedParts(cfg)
 	t.seats = seat.New(seat.Config{
 		AgeLimit: cfg.AgeLimit, Tasks: t.tasks, Spool: t.spool, Bundle: cfg.Bundle, Engine: servedEngine{t.engine}, Editions: cfg.editions(),
-		Manifests: t.catalog, Viewing: t.meters.Viewing, PermitOf: t.withheld.PermitOf, Note: t.engine.note,
+		Manifests: t.catalog, Viewing: t.meters.Viewing, PermitOf: t.withheld.PermitOf, Note: t.engine.note, OriginsTime: t.meters.OriginsTime,
 	})
 	err = t.makeServer(cfg)
 	if err == nil {
@@ -193,6 +193,10 @@ func (t *Tablet) Run(ctx context.Context) error {
 // Open begins a view of the title's newest version, whose first chunk is due the start-up time
 // from now. It keeps trying to reach the origin, by any way, until ctx ends.
 func (t *Tablet) Open(ctx context.Context, start Start) (*View, error) {
+	err := t.seats.Recall(t.seats.Own)
+	if err != nil {
+		return nil, err
+	}
 	return t.engine.play(ctx, start, t.seats.Own.AgeLimit())
 }
 

@@ -100,6 +100,19 @@ func (b *Browser) WaitFor(expression string) {
 	}
 }
 
+// WaitThroughLoads is WaitFor while the tab may go to another page, which fails a script that runs just then.
+func (b *Browser) WaitThroughLoads(expression string) {
+	b.t.Helper()
+	for {
+		isTrue, err := chromedp.Run(b.ctx, chromedp.Evaluate[bool]("Boolean("+expression+")"))
+		require.NoError(b.t, b.ctx.Err(), "%s: %v", expression, err)
+		if isTrue {
+			return
+		}
+		time.Sleep(50 * time.Millisecond)
+	}
+}
+
 // AsTablet gives the tab a ten-inch touch screen.
 func (b *Browser) AsTablet() {
 	b.t.Helper()

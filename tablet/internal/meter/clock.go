@@ -55,3 +55,6 @@ func (c *clock) isWrong() bool {
 	}
 	return !viewing.ClocksAgree(own, origins)
 }
+
+// OriginsTime is zero until the origin's clock has been heard.
+func (m *Meters) OriginsTime() time.Time { return m.clock.origins() }

@@ -2,7 +2,6 @@ package meter
 
 import (
 	"maps"
-	"time"
 
 	"velmora.example/roadside.git/internal/model/experience"
 	"velmora.example/roadside.git/internal/model/viewing"
@@ -30,9 +29,6 @@ func (a *Allowance) SetSpent(bytes int64) {
 	defer a.mu.Unlock()
 	a.months[a.month] = bytes
 }
-
-// OriginsTime is zero until the origin's clock has been heard.
-func (m *Meters) OriginsTime() time.Time { return m.clock.origins() }
 
 // Current gives a copy of this run's meter.
 func (c *Viewing) Current() *viewing.Meter {

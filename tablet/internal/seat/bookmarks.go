@@ -5,11 +5,11 @@ import (
 	"crypto/rand"
 	"errors"
 	"log/slog"
-	"net/http"
 	"slices"
 	"sync"
+	"sync/atomic"
+	"time"
 
-	"velmora.example/roadside.git/internal/api/wire"
 	"velmora.example/roadside.git/internal/base/durable"
 )
 
@@ -18,6 +18,7 @@ const (
 	BookmarksFile = "bookmarks"
 	LanguagesFile = "languages"
 	historyFile   = "bookmarks.id"
+	firstHistory  = "first"
 	// MostBookmarks keeps the file, which is written every few seconds of a film, within a page or two of flash.
 	MostBookmarks = 24
 )
@@ -34,9 +35,14 @@ type Bookmarks struct {
 	history string
 	// saver takes over a save that has failed, or else a restart would bring back what was cleared.
 	saver *durable.Saver
+	// isUnread is set until the files have been read. Until then they take no change but a clearing.
+	isUnread atomic.Bool
+	// firstTried is when they were first to be read.
+	firstTried time.Time
 }
 
-var errHistoryCleared = wire.Errorf(http.StatusPreconditionFailed, "that history has been cleared")
+// ErrHistoryCleared is the answer to a change that belongs to an earlier passenger.
+var ErrHistoryCleared = errors.New("that history has been cleared")
 
 // Languages are as in a place.
 type Languages struct {
@@ -86,10 +92,53 @@ func (b *Bookmarks) orLater(err error) error {
 	return err
 }
 
+// unreadFor is how long files that the disk refuses hold up all changes. They are then given up.
+const unreadFor = 5 * time.Minute
+
+var errUnread = blameDisk(errors.New("the bookmarks from before the start are not at hand yet"))
+
 func (b *Bookmarks) recall() {
-	b.files.recall(BookmarksFile, &b.marks, "titles will play from their start")
-	b.files.recall(LanguagesFile, &b.last, "the next title may begin in other languages")
-	b.files.recall(historyFile, &b.history, "a film that has played since before the history was cleared may get a bookmark")
+	if !b.isUnread.Load() {
+		return
+	}
+	var marks []Bookmark
+	var last *Languages
+	var history string
+	err := errors.Join(
+		b.files.recall(BookmarksFile, &marks, "titles will play from their start"),
+		b.files.recall(LanguagesFile, &last, "the next title may begin in other languages"),
+		b.files.recall(historyFile, &history, "a film that has played since before the history was cleared may get a bookmark"))
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if !b.isUnread.Load() {
+		return
+	}
+	if b.firstTried.IsZero() {
+		b.firstTried = time.Now()
+		warnOfUnread(err)
+	}
+	b.marks, b.last, b.history = marks, last, cmp.Or(history, b.history)
+	b.isUnread.Store(err != nil && time.Since(b.firstTried) < unreadFor)
+}
+
+// drop is Clear within the same history.
+func (b *Bookmarks) drop() {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.marks, b.last = nil, nil
+	b.isUnread.Store(false)
+	_ = b.orLater(b.keepAll()) // Nobody waits for it.
+}
+
+// refusal says why a change can't be made. It needs the lock.
+func (b *Bookmarks) refusal(history string) error {
+	switch {
+	case b.isForCleared(history):
+		return ErrHistoryCleared
+	case b.isUnread.Load():
+		return errUnread
+	}
+	return nil
 }
 
 // LastLanguages gives those of the last title.
@@ -109,10 +158,14 @@ func (b *Bookmarks) LastLanguages() Languages {
 func (b *Bookmarks) Clear(history string) error {
 	b.mu.Lock()
 	defer b.mu.Unlock()
+	if b.isForCleared(history) && b.isUnread.Load() {
+		return errUnread
+	}
 	if b.isForCleared(history) { // It may repeat one that could not be saved.
-		return cmp.Or(b.orLater(b.keepAll()), errHistoryCleared)
+		return cmp.Or(b.orLater(b.keepAll()), ErrHistoryCleared)
 	}
 	b.history, b.marks, b.last = rand.Text(), nil, nil
+	b.isUnread.Store(false)
 	return b.orLater(b.keepAll())
 }
 
@@ -125,8 +178,8 @@ func (b *Bookmarks) isForCleared(named string) bool {
 func (b *Bookmarks) SetLanguages(history string, last *Languages) error {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if b.isForCleared(history) {
-		return errHistoryCleared
+	if err := b.refusal(history); err != nil {
+		return err
 	}
 	b.last = last
 	return b.orLater(b.files.keep(LanguagesFile, last))
@@ -136,7 +189,7 @@ func (b *Bookmarks) SetLanguages(history string, last *Languages) error {
 func (b *Bookmarks) All() (marks []Bookmark, history string) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	return append([]Bookmark{}, b.marks...), cmp.Or(b.history, "first")
+	return append([]Bookmark{}, b.marks...), cmp.Or(b.history, firstHistory)
 }
 
 // Put notes where a title was left.
@@ -160,8 +213,8 @@ func without(marks []Bookmark, name string) []Bookmark {
 func (b *Bookmarks) change(history string, edit func([]Bookmark) []Bookmark) error {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if b.isForCleared(history) {
-		return errHistoryCleared
+	if err := b.refusal(history); err != nil {
+		return err
 	}
 	b.marks = edit(b.marks)
 	return b.orLater(b.files.keep(BookmarksFile, b.marks))

@@ -16,6 +16,8 @@ const departuresFile = "seats.left"
 type departure struct {
 	Key     title.Hash `cbor:"1,keyasint"`
 	History string     `cbor:"2,keyasint"`
+	// Request is the hash of the ID that the request gave itself.
+	Request title.Hash `cbor:"3,keyasint"`
 }
 
 // departures are those of the last seats that were given up by a request.
@@ -25,18 +27,20 @@ type departures struct {
 	latest []departure
 }
 
-func (d *departures) note(key title.Hash) {
-	d.latest = append(slices.DeleteFunc(d.latest, func(old departure) bool { return old.Key == key }), departure{key, rand.Text()})
+func (d *departures) note(key title.Hash, request string) {
+	d.latest = append(slices.DeleteFunc(d.latest, func(old departure) bool { return old.Key == key }), departure{key, rand.Text(), keyOf(request)})
 	d.latest = d.latest[max(len(d.latest)-2*MostKept, 0):]
 }
 
 // historyOf is empty for a key that has not left.
-func (d *departures) historyOf(key title.Hash) string {
+func (d *departures) historyOf(key title.Hash) string { return d.of(key).History }
+
+func (d *departures) of(key title.Hash) departure {
 	at := slices.IndexFunc(d.latest, func(old departure) bool { return old.Key == key })
 	if at < 0 {
-		return ""
+		return departure{}
 	}
-	return d.latest[at].History
+	return d.latest[at]
 }
 
 func (all *Seats) saveDepartures() error {

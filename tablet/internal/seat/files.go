@@ -1,10 +1,14 @@
 package seat
 
 import (
-	"net/http"
+	"cmp"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"slices"
 	"sync"
 
-	"velmora.example/roadside.git/internal/api/wire"
 	"velmora.example/roadside.git/tablet/internal/spool"
 )
 
@@ -12,7 +16,7 @@ import (
 const Folder = "seats"
 
 // ErrLeft is the answer to a change that came as its seat was forgotten.
-var ErrLeft = wire.Errorf(http.StatusGone, "this seat has been given up")
+var ErrLeft = errors.New("this seat has been given up")
 
 // files are one seat's in the spool. Those of the tablet's own seat have no prefix.
 type files struct {
@@ -21,6 +25,10 @@ type files struct {
 	// writing is shared by the saves, so that none begins once the seat has ended.
 	writing sync.RWMutex
 	ended   bool
+
+	// mu guards doomed, which are the files of views that an age limit has ended, until they are known to be gone.
+	mu     sync.Mutex
+	doomed []string
 }
 
 func (f *files) keep(name string, value any) error {
@@ -29,13 +37,64 @@ func (f *files) keep(name string, value any) error {
 	if f.ended {
 		return ErrLeft
 	}
-	return f.spool.Keep(f.prefix+name, value)
+	return blameDisk(f.spool.Keep(f.prefix+name, value))
 }
 
-func (f *files) load(name string, value any) error { return f.spool.Load(f.prefix+name, value) }
+// blameDisk takes nil too.
+func blameDisk(err error) error {
+	if err == nil {
+		return nil
+	}
+	return fmt.Errorf("%w: %w", spool.ErrUnavailable, err)
+}
 
-func (f *files) recall(name string, value any, consequence string) bool {
-	return f.spool.Recall(f.prefix+name, value, consequence)
+func (f *files) makeFolder() error {
+	if f.prefix == "" {
+		return nil
+	}
+	return blameDisk(f.spool.MakeFolder(Folder))
+}
+
+func (f *files) load(name string, value any) error {
+	return blameDisk(f.spool.Load(f.prefix+name, value))
+}
+
+// recall fails only for a file that may yet be read. For one that is damaged it logs the consequence.
+func (f *files) recall(name string, value any, consequence string) error {
+	err := f.load(name, value)
+	if err == nil || !spool.IsLost(err) {
+		return err
+	}
+	if !errors.Is(err, fs.ErrNotExist) {
+		slog.Warn(consequence, "error", err)
+	}
+	return nil
+}
+
+// doom has deleteDoomed make sure that a file is gone.
+func (f *files) doom(name string) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.spool.Folder() != "" {
+		f.doomed = append(f.doomed, name)
+	}
+}
+
+// deleteDoomed leaves it to the next save to sync the folder.
+func (f *files) deleteDoomed() (err error) {
+	f.mu.Lock()
+	doomed := f.doomed
+	f.doomed = nil
+	f.mu.Unlock()
+	left := slices.DeleteFunc(doomed, func(name string) bool {
+		failure := f.spool.Remove(f.prefix + name)
+		err = cmp.Or(err, failure)
+		return failure == nil
+	})
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.doomed = append(f.doomed, left...)
+	return blameDisk(err)
 }
 
 func (f *files) discard(name string) { f.spool.Discard(f.prefix + name) }

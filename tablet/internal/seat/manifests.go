@@ -2,15 +2,10 @@ package seat
 
 import (
 	"cmp"
-	"context"
-	"errors"
-	"fmt"
-	"log/slog"
 	"sync"
 
 	"velmora.example/roadside.git/internal/media/title"
 	"velmora.example/roadside.git/tablet/internal/edition"
-	"velmora.example/roadside.git/tablet/internal/link"
 	"velmora.example/roadside.git/tablet/internal/playback"
 	"velmora.example/roadside.git/tablet/internal/spool"
 )
@@ -74,6 +69,13 @@ func (m *manifestFiles) release(name string) {
 	}
 }
 
+// disown is release for a file that stays.
+func (m *manifestFiles) disown(name string) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	delete(m.uses, name)
+}
+
 // grow takes the size of a file that is held.
 func (m *manifestFiles) grow(name string, bytes int64) {
 	m.hold(name, bytes)
@@ -131,64 +133,6 @@ func (n *Views) takeWhole(name string, whole *edition.Edition) (isUsed bool) {
 		n.trim()
 	}
 	return isUsed
-}
-
-// A lostManifestError says that a view's own file is sound, but that of its manifest is not.
-type lostManifestError struct {
-	error
-	saved SavedView
-}
-
-func (n *Views) loadEdition(saved SavedView) (*edition.Edition, error) {
-	if n.cfg.Spool.Folder() != "" && saved.Digest != nil {
-		err := n.cfg.Spool.Load(edition.ManifestFile(*saved.Digest), &saved.Manifest)
-		if err != nil {
-			return nil, lostManifestError{err, saved}
-		}
-	}
-	return n.cfg.Editions.Decode(saved.Manifest)
-}
-
-// FindOrMend is find, but fetches a manifest again that the spool has lost. Only ErrViewEnded is final.
-func (n *Views) FindOrMend(ctx context.Context, id string) (*View, error) {
-	view, err := n.use(id, nil)
-	lost, isLost := errors.AsType[lostManifestError](err)
-	if isLost {
-		e, unfetched := n.fetchAgain(ctx, lost.saved)
-		if unfetched != nil {
-			return nil, unfetched
-		}
-		view, err = n.use(id, e)
-	}
-	switch {
-	case errors.Is(err, ErrBusy):
-		return nil, err
-	case spool.IsHung(err):
-		return nil, fmt.Errorf("the view can't be read: %w: %w", spool.ErrUnavailable, err)
-	case err != nil:
-		return nil, ErrViewEnded
-	}
-	return view, nil
-}
-
-func (n *Views) fetchAgain(ctx context.Context, saved SavedView) (*edition.Edition, error) {
-	e, err := n.cfg.Manifests.Refetch(ctx, *saved.Digest, saved.Lookup)
-	switch {
-	case errors.Is(err, link.ErrRefused):
-		return nil, ErrViewEnded
-	case err != nil:
-		return nil, fmt.Errorf("the view's manifest must be fetched again: %w", err)
-	}
-	name := edition.ManifestFile(e.Digest)
-	n.manifests.hold(name, 0)
-	defer n.manifests.release(name)
-	if n.takeWhole(name, e) {
-		err = n.manifests.save(name, e.Encoded)
-	}
-	if err != nil {
-		slog.Warn("a manifest can't be saved again", "error", err)
-	}
-	return e, nil
 }
 
 // trim ends the oldest views until the rest are few enough, and leave the chunks half of the capacity.

@@ -2,7 +2,7 @@ package seat
 
 import (
 	"cmp"
-	"net/http"
+	"fmt"
 	"net/netip"
 	"slices"
 	"time"
@@ -31,7 +31,7 @@ const (
 )
 
 // ErrFull is the answer to a passenger who would be one too many.
-var ErrFull = wire.Errorf(http.StatusServiceUnavailable, "%d passengers are watching, which is the most that one box serves", MostPlaying)
+var ErrFull = fmt.Errorf("%d passengers are watching, which is the most that one box serves", MostPlaying)
 
 // A presence is what is known of a seat's passenger.
 type presence struct {

@@ -34,7 +34,7 @@ func onBus(t *testing.T, test func(*bus)) {
 		defer tasks.Stop()
 		meters := meter.New(tasks, store, 0)
 		meters.Restore(nil)
-		b := &bus{Seats: New(Config{Tasks: tasks, Spool: store, Engine: roomyEngine{}, Viewing: meters.Viewing}), t: t}
+		b := &bus{Seats: New(Config{OriginsTime: time.Now, Tasks: tasks, Spool: store, Engine: roomyEngine{}, Viewing: meters.Viewing}), t: t}
 		b.Start()
 		test(b)
 	})

@@ -27,6 +27,12 @@ func (n *Views) Describe() (all []ViewInfo) {
 	return all
 }
 
+// Find is Use with nil for any failure.
+func (n *Views) Find(id string) *View {
+	view, _ := n.Use(n.cfg.Tasks.Life, id)
+	return view
+}
+
 // PauseSaves holds all saves back until resume.
 func (b *Bookmarks) PauseSaves() (resume func()) {
 	b.mu.Lock()

@@ -5,9 +5,6 @@ package seat
 
 import (
 	"context"
-	"fmt"
-	"net/netip"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -15,6 +12,7 @@ import (
 
 	"velmora.example/roadside.git/internal/api/originapi"
 	"velmora.example/roadside.git/internal/api/trust"
+	"velmora.example/roadside.git/internal/base/pause"
 	"velmora.example/roadside.git/internal/media/title"
 	"velmora.example/roadside.git/internal/model/history"
 	"velmora.example/roadside.git/tablet/internal/edition"
@@ -45,6 +43,8 @@ type Config struct {
 	Viewing   *meter.Viewing
 	// PermitOf gives the permit of a view from before the start.
 	PermitOf func(e *edition.Edition, began originapi.Pass) withholding.Permit
+	// OriginsTime is zero until the origin's clock has been heard.
+	OriginsTime func() time.Time
 	// Note takes events for a history.
 	Note func(history.Event)
 }
@@ -64,74 +64,15 @@ type Seat struct {
 	// presence is under the lock of the Seats.
 	presence
 
-	// saving guards saved, which is what the spool has of the seat itself.
-	saving sync.Mutex
+	// saving guards saved, which is what the spool has of the seat itself, or nil if that is not known.
+	saving pause.Lock
 	saved  *record
-}
-
-// recordFile is the first of a passenger's files to be written, and the first to be deleted.
-const recordFile = "seat"
-
-// A record is what a seat's file has.
-type record struct {
-	// Key is the hash of the one that its passenger shows.
-	Key       title.Hash   `cbor:"1,keyasint"`
-	AgeLimit  *int         `cbor:"2,keyasint,omitempty"`
-	Addresses []netip.Addr `cbor:"3,keyasint,omitempty"`
-	// Taken and Seen are in milliseconds since 1970.
-	Taken int64 `cbor:"4,keyasint"`
-	Seen  int64 `cbor:"5,keyasint"`
-	// Playing says that it had a turn.
-	Playing bool `cbor:"6,keyasint,omitempty"`
-}
-
-// seenWithin is how far the spool's word for when a passenger was last seen may be behind.
-const seenWithin = 10 * time.Minute
-
-func (r *record) isAsGoodAs(now *record) bool {
-	return r != nil && len(r.Addresses) == len(now.Addresses) && (len(r.Addresses) == 0 || r.Addresses[0] == now.Addresses[0]) &&
-		r.AgeLimit == now.AgeLimit && r.Playing == now.Playing && max(now.Seen-r.Seen, r.Seen-now.Seen) < seenWithin.Milliseconds()
-}
-
-// save writes the seat's file if it lacks anything. current is called under the lock, so that the last save has the latest.
-func (s *Seat) save(current func() *record) error {
-	s.saving.Lock()
-	defer s.saving.Unlock()
-	now := current()
-	if s.saved.isAsGoodAs(now) {
-		return nil
-	}
-	var err error
-	if s.saved == nil && s.files.prefix != "" {
-		err = s.files.spool.MakeFolder(Folder)
-	}
-	if err == nil {
-		err = s.files.keep(recordFile, now)
-	}
-	if err != nil {
-		return fmt.Errorf("the seat can't be saved: %w: %w", spool.ErrUnavailable, err)
-	}
-	s.saved = now
-	return nil
-}
-
-// AgeLimit gives the lower of the seat's own and the operator's, or nil. The central one holds too.
-func (s *Seat) AgeLimit() *int { return s.age.get() }
-
-// ChosenAgeLimit gives the seat's own, or nil.
-func (s *Seat) ChosenAgeLimit() *int { return s.age.chosen.Load() }
-
-type ageLimit struct {
-	operators *int
-	chosen    atomic.Pointer[int]
-}
-
-func (a *ageLimit) get() *int {
-	chosen := a.chosen.Load()
-	if chosen == nil || a.operators != nil && *a.operators < *chosen {
-		return a.operators
-	}
-	return chosen
+	// isUnread is set while the disk has not given the record, which must then not be replaced.
+	isUnread atomic.Bool
+	// earlier is the record from before the start, until it is settled whether its passenger had left by then.
+	earlier atomic.Pointer[record]
+	// wasAsked is set by this run's first request. isAbandoned says that the passenger had left.
+	wasAsked, isAbandoned atomic.Bool
 }
 
 // start tries again each save of the bookmarks that fails.

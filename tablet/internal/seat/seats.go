@@ -1,27 +1,23 @@
 package seat
 
 import (
-	"cmp"
-	"crypto/rand"
-	"errors"
-	"fmt"
 	"log/slog"
 	"maps"
 	"net/netip"
 	"slices"
-	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
 
 	"velmora.example/roadside.git/internal/api/originapi"
+	"velmora.example/roadside.git/internal/base/durable"
 	"velmora.example/roadside.git/internal/base/pause"
 	"velmora.example/roadside.git/internal/media/title"
 	"velmora.example/roadside.git/internal/model/withheld"
 	"velmora.example/roadside.git/tablet/internal/edition"
 	"velmora.example/roadside.git/tablet/internal/playback"
-	"velmora.example/roadside.git/tablet/internal/spool"
 )
 
 // tidyEvery is how soon a seat that has left is forgotten, and one that has stopped playing leaves memory.
@@ -39,19 +35,31 @@ type Seats struct {
 	manifests *manifestFiles
 	// loaded is told of each view that comes into memory.
 	loaded chan struct{}
+	began  time.Time
+	// saver takes over a save that has failed. hasStrays says that it must finish forgetting somebody too.
+	saver     *durable.Saver
+	hasStrays atomic.Bool
+	// areUnlisted is set until the spool has said which seats it has. listing is held while it is asked.
+	areUnlisted atomic.Bool
+	listing     pause.Lock
 
 	// mu guards the rest, and each seat's presence. No other lock is taken under it.
 	mu         sync.Mutex
 	passengers crowd
 	departures departures
 	numbered   playback.Seat
+	// lastTaken is when the latest seat was, even if the clock has gone back since.
+	lastTaken time.Time
 }
 
 // New gives seats that remember nothing before Restore.
 func New(cfg Config) *Seats {
 	all := &Seats{cfg: cfg, manifests: &manifestFiles{spool: cfg.Spool, engine: cfg.Engine, uses: map[string]*manifestUse{}}}
-	all.loaded = make(chan struct{}, 1)
+	all.loaded, all.began = make(chan struct{}, 1), time.Now()
+	all.saver = durable.NewSaver(all.catchUp, func(err error) { slog.Warn("the seats can't be saved yet", "error", err) })
 	all.Own = all.newSeat(0, "", ownBounds)
+	all.Own.saved = new(record)
+	all.Own.Bookmarks.isUnread.Store(true)
 	return all
 }
 
@@ -61,7 +69,8 @@ func (all *Seats) Vacant(key string) *Seat {
 	s.files.end()
 	all.mu.Lock()
 	defer all.mu.Unlock()
-	s.Bookmarks.history = all.departures.historyOf(title.Sum([]byte(key)))
+	s.key = keyOf(key)
+	s.Bookmarks.history = all.departures.historyOf(s.key)
 	return s
 }
 
@@ -73,10 +82,13 @@ func (all *Seats) newSeat(number playback.Seat, prefix string, most bounds) *Sea
 }
 
 // newPassenger needs the lock.
-func (all *Seats) newPassenger(stem string, p presence) *Seat {
+func (all *Seats) newPassenger(text string) *Seat {
 	all.numbered++
-	s := all.newSeat(all.numbered, Folder+"/"+stem+".", passengersBounds)
-	s.presence, s.Views.credit = p, all.cfg.Viewing.NewCredit(stem)
+	s, named := all.newSeat(all.numbered, Folder+"/"+text+".", passengersBounds), parseStem(text)
+	s.presence, s.Views.credit = presence{key: named.key, taken: named.taken, seen: time.Now()}, all.cfg.Viewing.NewCredit(named.id)
+	if named.taken.After(all.lastTaken) {
+		all.lastTaken = named.taken
+	}
 	return s
 }
 
@@ -94,7 +106,7 @@ func (all *Seats) each() crowd { return append(all.those(anybody), all.Own) }
 func (all *Seats) Find(key string, from netip.Addr) *Seat {
 	all.mu.Lock()
 	defer all.mu.Unlock()
-	return all.find(title.Sum([]byte(key)), from)
+	return all.find(keyOf(key), from)
 }
 
 func (all *Seats) find(key title.Hash, from netip.Addr) *Seat {
@@ -121,7 +133,7 @@ func (all *Seats) FindByView(id string, from netip.Addr) *Seat {
 
 // Take is Find for a passenger who has something to keep. It makes the seat if need be, and returns once the spool has it.
 func (all *Seats) Take(key string, from netip.Addr) (*Seat, error) {
-	s, displaced := all.findOrAdd(title.Sum([]byte(key)), from)
+	s, displaced := all.findOrAdd(keyOf(key), from)
 	if displaced != nil {
 		all.erase(displaced)
 	}
@@ -140,28 +152,12 @@ func (all *Seats) findOrAdd(key title.Hash, from netip.Addr) (s, displaced *Seat
 		displaced = all.passengers.leastNeeded(now)
 		all.passengers = all.passengers.where(func(s *Seat) bool { return s != displaced })
 	}
-	s = all.newPassenger(rand.Text(), presence{key: key, taken: now})
+	s = all.newPassenger(newStem(key, time.UnixMilli(max(now.UnixMilli(), all.lastTaken.UnixMilli()+1))))
 	s.Bookmarks.history = all.departures.historyOf(key)
 	s.see(now, from)
 	s.start(all.cfg.Tasks)
 	all.passengers = append(all.passengers, s)
 	return s, displaced
-}
-
-func (all *Seats) save(s *Seat) error {
-	return s.save(func() *record {
-		all.mu.Lock()
-		defer all.mu.Unlock()
-		return &record{
-			Key: s.key, AgeLimit: s.ChosenAgeLimit(), Addresses: s.addresses, Taken: s.taken.UnixMilli(), Seen: s.seen.UnixMilli(), Playing: s.isPlaying(time.Now()),
-		}
-	})
-}
-
-// SetAgeLimit sets a seat's own, which may be nil. It holds even while it can't be saved.
-func (all *Seats) SetAgeLimit(s *Seat, limit *int) error {
-	s.age.chosen.Store(limit)
-	return all.save(s)
 }
 
 // MayPlay says whether a seat would get a turn to play.
@@ -217,64 +213,11 @@ func (all *Seats) Count() (kept, playing int) {
 	return len(all.those(anybody)), len(all.those(func(s *Seat) bool { return s.isPlaying(now) }))
 }
 
-// Forget ends a passenger's seat, and returns once a power cut would not bring it back.
-func (all *Seats) Forget(s *Seat) error {
-	return all.forget(func(other *Seat) bool { return other == s }, all.departures.note)
-}
-
-// ForgetAll does that for every passenger.
-func (all *Seats) ForgetAll() error { return all.forget(anybody, all.departures.note) }
-
-// forget calls note, under the lock, with each seat's key.
-func (all *Seats) forget(fits func(*Seat) bool, note func(title.Hash)) error {
-	all.mu.Lock()
-	gone := all.passengers.where(fits)
-	all.passengers = slices.DeleteFunc(all.passengers, fits)
-	for _, s := range gone {
-		note(s.key)
-	}
-	all.mu.Unlock()
-	for _, s := range gone {
-		all.erase(s)
-	}
-	err := errors.Join(all.deleteStrays(), all.saveDepartures(), all.cfg.Viewing.Save()) // The meter's file has the views' titles.
-	if err != nil {
-		return fmt.Errorf("a seat's files can't be deleted: %w: %w", spool.ErrUnavailable, err)
-	}
-	return nil
-}
-
-// erase takes a seat that can no longer be found.
-func (all *Seats) erase(s *Seat) {
-	s.stop()
-	s.files.end()
-	s.files.discard(recordFile)
-	s.Views.endAll()
-	for _, name := range []string{BookmarksFile, LanguagesFile, historyFile} {
-		s.files.discard(name)
-	}
-}
-
-// deleteStrays deletes each file that is no seat's, as a crash or a disk that fails may leave. Then it syncs the folder.
-func (all *Seats) deleteStrays() error {
-	found, err := all.cfg.Spool.ListUnder(Folder+"/", "")
-	if err != nil || all.cfg.Spool.Folder() == "" {
-		return err
-	}
-	kept := all.those(anybody) // A seat is among these before it has any file.
-	for _, file := range found {
-		name := Folder + "/" + file.Stem
-		if !slices.ContainsFunc(kept, func(s *Seat) bool { return strings.HasPrefix(name, s.files.prefix) }) {
-			err = errors.Join(err, all.cfg.Spool.Remove(name))
-		}
-	}
-	return cmp.Or(err, all.cfg.Spool.SyncFolder(Folder))
-}
-
 // Start keeps the seats saved, and forgets those that have left.
 func (all *Seats) Start() {
 	tasks := all.cfg.Tasks
 	all.Own.start(tasks)
+	tasks.Spawn(func() { all.saver.Run(tasks.Life) })
 	tasks.Spawn(func() {
 		for pause.For(tasks.Life, pause.Chore(tidyEvery)) {
 			all.tidy(time.Now())
@@ -307,21 +250,17 @@ func (all *Seats) boundIdle(now time.Time) {
 }
 
 func (all *Seats) tidy(now time.Time) {
-	hasLeft := func(s *Seat) bool { return now.Sub(s.seen) >= LeftAfter }
-	if len(all.those(hasLeft)) > 0 {
-		warnOfStrays(all.forget(hasLeft, func(title.Hash) {})) // A film that was only paused keeps its history.
+	if all.RecallPassengers() == nil {
+		for _, s := range all.each() {
+			_ = all.recall(s) // The next round tries again.
+		}
 	}
+	all.forgetQuietly(func(s *Seat) bool { return now.Sub(s.seen) >= LeftAfter || s.isAbandoned.Load() && !s.wasAsked.Load() })
 	for _, s := range slices.Backward(all.those(func(s *Seat) bool { return !s.isPlaying(now) })) {
 		s.Views.rest(now)
 	}
-	for _, s := range all.those(anybody) {
-		_ = all.save(s) // The next round tries again.
-	}
-}
-
-func warnOfStrays(err error) {
-	if err != nil {
-		slog.Warn("the spool still has some of a passenger who has left", "error", err)
+	for _, s := range all.each() {
+		_ = all.save(s) // The saver tries again.
 	}
 }
 

@@ -6,16 +6,14 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
-	"log/slog"
 	"math"
-	"net/http"
 	"regexp"
 	"slices"
 	"sync"
 	"time"
 
 	"velmora.example/roadside.git/internal/api/originapi"
-	"velmora.example/roadside.git/internal/api/wire"
+	"velmora.example/roadside.git/internal/base/pause"
 	"velmora.example/roadside.git/internal/media/chunk"
 	"velmora.example/roadside.git/internal/media/display"
 	"velmora.example/roadside.git/internal/media/title"
@@ -100,6 +98,12 @@ type entry struct {
 	first chunk.TrackID
 	// written is when the file of such a view last was, before the restart.
 	written time.Time
+	// isUnread says that the start could not read that file.
+	isUnread bool
+	// details are nil until its manifest has been read.
+	details *title.Details
+	// reading is held while the view is read from the spool, and comes before the lock of the Views.
+	reading pause.Lock
 }
 
 // SavedView is all that a view needs to stay on its version. Its player's next request says where it is.
@@ -130,7 +134,8 @@ func (n *Views) recall(manifests []spool.File) error {
 		named := &entry{id: file.Stem, manifest: n.files.prefix + file.Stem + ViewSuffix, written: file.ModTime()}
 		bytes := file.Size()
 		var saved SavedView
-		if n.files.load(named.id+ViewSuffix, &saved) == nil && saved.Digest != nil {
+		named.isUnread = n.files.load(named.id+ViewSuffix, &saved) != nil
+		if !named.isUnread && saved.Digest != nil {
 			named.manifest = edition.ManifestFile(*saved.Digest)
 			bytes = sizes[named.manifest]
 		}
@@ -152,10 +157,10 @@ func (n *Views) lastWritten() map[string]time.Time {
 }
 
 // ErrViewEnded is the answer for a view that the seat doesn't have.
-var ErrViewEnded = wire.Errorf(http.StatusGone, "this view has ended: open the title again")
+var ErrViewEnded = errors.New("this view has ended: open the title again")
 
 // ErrBusy is the answer to a passenger who has too many requests under way.
-var ErrBusy = wire.Errorf(http.StatusTooManyRequests, "this seat has too many requests under way")
+var ErrBusy = errors.New("this seat has too many requests under way")
 
 // ErrUnsaved marks a view that could have begun, but for the disk.
 var ErrUnsaved = errors.New("the tablet can't save a new view")
@@ -168,8 +173,8 @@ func (n *Views) Begin(ctx context.Context, chosen playback.Choice, verbatim bool
 		return "", nil, err
 	}
 	id, err = n.Add(&View{View: view, Verbatim: verbatim})
-	if errors.Is(err, ErrLeft) {
-		return "", nil, ErrLeft
+	if errors.Is(err, ErrLeft) || errors.Is(err, edition.ErrAgeLimit) {
+		return "", nil, err
 	}
 	n.cfg.Spool.NoteSaved(err)
 	if err != nil {
@@ -179,25 +184,23 @@ func (n *Views) Begin(ctx context.Context, chosen playback.Choice, verbatim bool
 }
 
 // ErrNoReports is the answer to a report on a view that was begun without them.
-var ErrNoReports = errors.New("this view was not begun with reports")
+var ErrNoReports = errors.New("this view was not begun with ?reports=1")
 
 // TakeProgress takes a player's report, and returns once the time is in the spool.
-func (n *Views) TakeProgress(id string, p meter.Progress) error {
-	view, err := n.use(id, nil)
-	switch {
-	case errors.Is(err, ErrBusy):
+func (n *Views) TakeProgress(ctx context.Context, id string, p meter.Progress) error {
+	view, err := n.Use(ctx, id)
+	if errors.Is(err, ErrViewEnded) && p.Title != "" && viewID.MatchString(id) && n.credit == nil { // A passenger could name another's view.
+		return blameDisk(n.cfg.Viewing.CountEnded(id, p))
+	}
+	if err != nil {
 		return err
-	case view == nil && (p.Title == "" || !viewID.MatchString(id) || n.credit != nil): // A passenger could name another's view.
-		return ErrViewEnded
-	case view == nil:
-		return n.cfg.Viewing.CountEnded(id, p)
 	}
 	defer n.Release(id)
 	if !view.Ticket().Reports {
 		return ErrNoReports
 	}
 	view.TakeProgress(p)
-	return view.Watch().CountProgress(p)
+	return blameDisk(view.Watch().CountProgress(p))
 }
 
 // Add saves a new view and gives its ID. It ends the view that has gone unused for longest if there are too many.
@@ -216,6 +219,10 @@ func (n *Views) Add(view *View) (string, error) {
 	err := cmp.Or(n.files.keep(named.id+ViewSuffix, saved), manifestSaved())
 	n.mu.Lock()
 	defer n.mu.Unlock()
+	named.details = new(view.Edition().Details)
+	if err == nil && !named.details.Suits(n.age.get()) { // The limit was lowered as the view began.
+		err = edition.ErrAgeLimit
+	}
 	if err != nil || n.ended {
 		n.files.discard(named.id + ViewSuffix)
 		return "", cmp.Or(err, ErrLeft)
@@ -231,44 +238,7 @@ func (n *Views) Add(view *View) (string, error) {
 	return named.id, nil
 }
 
-// Find gives nil for a view that has ended, or can't be read. Any other stays open until it is released.
-func (n *Views) Find(id string) *View {
-	view, _ := n.use(id, nil) // It has logged the cause.
-	return view
-}
-
-// use is find with the cause. The edition may be nil.
-func (n *Views) use(id string, e *edition.Edition) (*View, error) {
-	n.mu.Lock()
-	defer n.mu.Unlock()
-	at := n.index(id)
-	if at < 0 {
-		return nil, ErrViewEnded
-	}
-	requests := 0
-	for _, named := range n.views {
-		requests += named.requests
-	}
-	if requests >= n.most.requests {
-		return nil, ErrBusy
-	}
-	found := n.views[at]
-	if found.view == nil {
-		err := n.reopen(found, e)
-		if err != nil {
-			slog.Warn("a saved view can't be read", "error", err)
-			return nil, err
-		}
-	}
-	if !found.view.Edition().Details.Suits(n.age.get()) { // A central limit bars only new views.
-		return nil, edition.ErrAgeLimit
-	}
-	found.requests++
-	n.views = append(slices.Delete(n.views, at, at+1), found)
-	return found.view, nil
-}
-
-// Release ends the use of a view that find gave.
+// Release ends the use of a view that Use gave.
 func (n *Views) Release(id string) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
@@ -290,19 +260,23 @@ func (n *Views) passes() (all []originapi.Pass) {
 
 // grants gives what the views have begun by. One that an earlier release saved has no First until it has been in memory.
 func (n *Views) grants() (all []withheld.Grant) {
-	var saved []entry
+	type begun struct {
+		pass  originapi.Pass
+		first chunk.TrackID
+	}
+	var saved []begun
 	n.mu.Lock()
 	for _, named := range n.views {
 		if named.permit.First != 0 {
 			all = append(all, named.permit.Grant)
 		} else {
-			saved = append(saved, *named)
+			saved = append(saved, begun{named.pass, named.first})
 		}
 	}
 	n.mu.Unlock()
-	for _, named := range saved {
-		begun, _ := named.pass.Verify(n.cfg.Bundle.WithRetired()) // The earliest releases saved no pass.
-		all = append(all, begun.Grant(named.first))
+	for _, view := range saved {
+		lookup, _ := view.pass.Verify(n.cfg.Bundle.WithRetired()) // The earliest releases saved no pass.
+		all = append(all, lookup.Grant(view.first))
 	}
 	return all
 }
@@ -395,38 +369,6 @@ func (n *Views) endAll() {
 	n.manifests.reserve()
 }
 
-// reopen reads the manifest too, unless it is given its edition.
-func (n *Views) reopen(named *entry, e *edition.Edition) error {
-	saved := named.saved
-	if n.cfg.Spool.Folder() != "" {
-		err := n.files.load(named.id+ViewSuffix, &saved)
-		if err != nil {
-			return err
-		}
-	}
-	var err error
-	if e == nil {
-		e, err = n.loadEdition(saved)
-	}
-	if err != nil {
-		return err
-	}
-	n.cfg.Manifests.RestorePass(e, saved.Lookup)
-	if !e.Details.Suits(n.age.get()) {
-		return edition.ErrAgeLimit
-	}
-	if named.permit.First == 0 {
-		named.permit = n.cfg.PermitOf(e, saved.Lookup)
-	}
-	chosen := playback.Choice{Seat: n.number, Title: e.Name, Label: saved.Label, AgeLimit: n.age.get(), Reports: saved.Reports, Player: saved.Player}
-	view := &View{View: n.cfg.Engine.Reopen(e, playback.Ticket{Choice: chosen, Permit: named.permit, Number: named.number}), Verbatim: saved.Verbatim}
-	view.Watch().Bind(named.id, n.credit)
-	named.view, named.number, n.hasLoaded = view, view.Ticket().Number, true
-	n.bindBodies(named, saved)
-	n.noteAddress(named)
-	return nil
-}
-
 // bindBodies keeps a view's bodies in its file, so that it has all of them or has ended.
 func (n *Views) bindBodies(named *entry, saved SavedView) {
 	if saved.Digest != nil {
@@ -454,7 +396,22 @@ func (n *Views) noteAddress(named *entry) {
 
 // forgetOldest passes over a view whose player is waiting for a chunk, if it can.
 func (n *Views) forgetOldest() {
-	at := max(slices.IndexFunc(n.views[:len(n.views)-1], func(v *entry) bool { return v.requests == 0 }), 0)
+	n.end(max(slices.IndexFunc(n.views[:len(n.views)-1], func(v *entry) bool { return v.requests == 0 }), 0))
+}
+
+// endUnused ends the views from before the start that no player has asked for since.
+func (n *Views) endUnused() {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	for at, named := range slices.Backward(n.views) {
+		if named.bodies == nil && named.requests == 0 {
+			n.end(at)
+		}
+	}
+	n.manifests.reserve()
+}
+
+func (n *Views) end(at int) {
 	old := n.views[at]
 	n.views = slices.Delete(n.views, at, at+1)
 	if n.credit == nil {

@@ -21,6 +21,8 @@ const (
 	plainCookie, secureCookie = "roadside-seat", "__Host-roadside-seat"
 	// cookieLife runs from the last request. It outlasts the seat, and doesn't follow a passenger to the next day.
 	cookieLife = 6 * time.Hour
+	// newKeyHeader marks the answer to a request that showed no key. A page that gets it twice is kept from using cookies.
+	newKeyHeader = "Roadside-New-Key"
 )
 
 // seatKey has room for a UUID, or for 128 bits in base64.
@@ -84,16 +86,19 @@ func (isOperators door) askerOf(r *http.Request) (asker, error) {
 }
 
 // giveKey draws one for a passenger who has none, and has the browser keep it. With Lax, another site's link to the
-// page brings the cookie along, where Strict would have it replaced.
-func (who *asker) giveKey(w http.ResponseWriter, r *http.Request) {
+// page brings the cookie along, where Strict would have it replaced. It reports whether the key is new.
+func (who *asker) giveKey(w http.ResponseWriter, r *http.Request) (isNew bool) {
 	if who.isOperator || who.inPath {
-		return
+		return false
 	}
-	if who.key == "" {
+	isNew = who.key == ""
+	if isNew {
 		who.key = rand.Text()
+		w.Header().Set(newKeyHeader, "1")
 	}
 	http.SetCookie(w, &http.Cookie{ //nolint:gosec // It is Secure wherever it can be.
 		Name: cookieName(r), Value: who.key, Path: "/", MaxAge: int(cookieLife.Seconds()),
 		HttpOnly: true, Secure: r.TLS != nil, SameSite: http.SameSiteLaxMode,
 	})
+	return isNew
 }

@@ -22,28 +22,28 @@ func getBookmarks(w http.ResponseWriter, _ *http.Request, own *seat.Seat) error 
 	return wire.JSON.Write(w, all)
 }
 
-func deleteBookmark(_ http.ResponseWriter, r *http.Request, own *seat.Seat) error {
-	return own.Bookmarks.Forget(historyOf(r), r.PathValue("name"))
+func deleteBookmark(w http.ResponseWriter, r *http.Request, own *seat.Seat) error {
+	return Refuse(w, own.Bookmarks.Forget(historyOf(r), r.PathValue("name")))
 }
 
-func deleteBookmarks(_ http.ResponseWriter, r *http.Request, own *seat.Seat) error {
-	return own.Bookmarks.Clear(historyOf(r))
+func deleteBookmarks(w http.ResponseWriter, r *http.Request, own *seat.Seat) error {
+	return Refuse(w, own.Bookmarks.Clear(historyOf(r)))
 }
 
 func getLanguages(w http.ResponseWriter, _ *http.Request, own *seat.Seat) error {
 	return wire.JSON.Write(w, own.Bookmarks.LastLanguages())
 }
 
-func putLanguages(_ http.ResponseWriter, r *http.Request, own *seat.Seat) error {
+func putLanguages(w http.ResponseWriter, r *http.Request, own *seat.Seat) error {
 	var last seat.Languages
 	err := wire.JSON.Read(r, maxBookmarkBytes, &last)
 	if err != nil {
 		return err
 	}
-	return own.Bookmarks.SetLanguages(historyOf(r), &last)
+	return Refuse(w, own.Bookmarks.SetLanguages(historyOf(r), &last))
 }
 
-func putBookmark(_ http.ResponseWriter, r *http.Request, own *seat.Seat) error {
+func putBookmark(w http.ResponseWriter, r *http.Request, own *seat.Seat) error {
 	mark := seat.Bookmark{Title: r.PathValue("name")}
 	err := title.CheckName(mark.Title)
 	if err != nil {
@@ -56,5 +56,5 @@ func putBookmark(_ http.ResponseWriter, r *http.Request, own *seat.Seat) error {
 	if mark.Place.Seconds < 0 {
 		return wire.Errorf(http.StatusBadRequest, "a place is %v seconds from the start, and can't be before it", mark.Place.Seconds)
 	}
-	return own.Bookmarks.Put(historyOf(r), mark)
+	return Refuse(w, own.Bookmarks.Put(historyOf(r), mark))
 }

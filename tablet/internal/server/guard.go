@@ -115,7 +115,7 @@ func onlyPlays(r *http.Request) bool {
 }
 
 // exposedHeaders are those of the tablet's answers that a browser would hide from another site's script.
-const exposedHeaders = CauseHeader + ", " + historyHeader + ", ETag, Content-Range, Accept-Ranges"
+const exposedHeaders = CauseHeader + ", " + historyHeader + ", " + stayHeader + ", ETag, Content-Range, Accept-Ranges"
 
 // guard refuses all other sites. It also answers a browser's question whether a page may ask.
 func (allowed webOrigins) guard(next http.Handler, isOperators door) wire.Handler {

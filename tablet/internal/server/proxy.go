@@ -53,7 +53,9 @@ func (s *Server) refusingSilentProxies(next http.Handler) wire.Handler {
 	warning := rate.Sometimes{Interval: time.Minute}
 	return func(w http.ResponseWriter, r *http.Request) error {
 		if s.isFromOperatorsAddress(r) && !namesClient(r) && isPassedOn(r) {
-			warning.Do(func() { slog.Warn("a request seems to have come through a proxy", "host", r.Host, "error", errSilentProxy) })
+			warning.Do(func() {
+				slog.Warn("a request seems to have come through a proxy", "host", r.Host, "error", errSilentProxy)
+			})
 			if isBrowser(r) {
 				return errSilentProxy
 			}

@@ -317,7 +317,7 @@ func (w *reply) end(failure error) error {
 		if errors.Is(failure, link.ErrRefused) { // No cause fits a title that is gone.
 			return wire.Errorf(http.StatusServiceUnavailable, "%v", failure)
 		}
-		return Unavailable(w, failure)
+		return Refuse(w, failure)
 	}
 	return nil
 }

@@ -1,7 +1,6 @@
 package server
 
 import (
-	"errors"
 	"net/http"
 	"strings"
 	"time"
@@ -45,6 +44,8 @@ type endpoint struct {
 	access  access
 	// costs marks one that writes to the disk or uses a link. kept marks a player's, whose answer outlasts a restart.
 	costs, kept bool
+	// unread marks one that needs nothing of what the spool has of the seat.
+	unread bool
 	// limit, if set, is an allowance of its own, for each seat that plays and otherwise for each address.
 	limit *wire.Limiter
 }
@@ -53,7 +54,7 @@ func (s *Server) endpoints() []endpoint {
 	page, monitoring := s.page(), seatless(s.monitoring())
 	translations := wire.Query(wire.JSON, func(*http.Request) ([]passenger.Translation, error) { return s.translations, nil })
 	return []endpoint{
-		{pattern: "GET /{$}", serve: page, access: ownOrVacant},
+		{pattern: "GET /{$}", serve: page, access: ownOrVacant, unread: true},
 		{pattern: "GET /page/", serve: page, access: anybody},
 		{pattern: "GET /translations", serve: seatless(translations), access: anybody},
 		{pattern: "GET " + wire.PathHealth, serve: seatless(wire.Query(wire.JSON, func(*http.Request) (string, error) { return "ok", nil })), access: anybody},
@@ -76,8 +77,8 @@ func (s *Server) endpoints() []endpoint {
 		{pattern: "GET /languages", serve: getLanguages, access: ownOrVacant},
 		{pattern: "PUT /languages", serve: putLanguages, access: ownOrNew, costs: true},
 		{pattern: "GET /seat", serve: s.getSeat, access: ownOrVacant},
-		{pattern: "PUT /seat", serve: s.putSeat, access: ownOrNew, costs: true},
-		{pattern: "DELETE /seat", serve: s.deleteSeat, access: ownOrVacant, costs: true},
+		{pattern: putSeatPattern, serve: s.putSeat, access: ownOrNew, costs: true, unread: true},
+		{pattern: "DELETE /seat", serve: s.deleteSeat, access: ownOrVacant, costs: true, unread: true},
 
 		{pattern: "DELETE /seats", serve: s.deleteSeats},
 		{pattern: "PUT /route", serve: seatless(wire.OnlyParameters(wire.Handler(s.putRoute)))},
@@ -126,7 +127,7 @@ func (s *Server) admitting(e endpoint, isOperators door) wire.Handler {
 		case err != nil:
 			return err
 		case who.isOperator:
-			return e.serve(w, r, s.cfg.Seats.Own)
+			return s.serveAt(w, r, e, s.cfg.Seats.Own)
 		case e.access == operatorOnly:
 			return wire.Errorf(http.StatusForbidden, "only the operator may ask this: use the tablet's plain port at 127.0.0.1, or see --operator")
 		}
@@ -134,12 +135,28 @@ func (s *Server) admitting(e endpoint, isOperators door) wire.Handler {
 		if err != nil {
 			return err
 		}
-		return e.serve(w, r, own)
+		return s.serveAt(w, r, e, own)
 	}
+}
+
+func (s *Server) serveAt(w http.ResponseWriter, r *http.Request, e endpoint, own *seat.Seat) error {
+	if e.access != operatorOnly && e.access != anybody {
+		err := s.cfg.Seats.Recall(own)
+		if err != nil && !e.unread {
+			return Refuse(w, err)
+		}
+	}
+	return e.serve(w, r, own)
 }
 
 func (s *Server) passengersSeat(w http.ResponseWriter, r *http.Request, who asker, e endpoint) (own *seat.Seat, err error) {
 	seats := s.cfg.Seats
+	if e.access != anybody {
+		err = seats.RecallPassengers()
+	}
+	if err != nil {
+		return nil, Refuse(w, err)
+	}
 	switch {
 	case who.key != "":
 		own = seats.Find(who.key, who.address)
@@ -154,14 +171,17 @@ func (s *Server) passengersSeat(w http.ResponseWriter, r *http.Request, who aske
 	case e.access == anybody:
 		return seats.Vacant(who.key), nil
 	case e.access == ofView && own == nil:
-		return nil, seat.ErrViewEnded
+		return nil, Refuse(w, seat.ErrViewEnded)
 	case e.access == ofView: // A native player may lack its page's cookie, and must not be given another.
 		return own, nil
 	}
-	who.giveKey(w, r)
+	isNew := who.giveKey(w, r)
+	if isNew && isBrowser(r) && e.pattern == putSeatPattern {
+		return nil, errNoKey
+	}
 	if e.access == ownOrNew {
 		own, err = seats.Take(who.key, who.address)
-		return own, unsaved(w, err)
+		return own, Refuse(w, err)
 	}
 	if own == nil {
 		return seats.Vacant(who.key), nil
@@ -194,12 +214,4 @@ func (s *Server) mayCost(r *http.Request, own *seat.Seat) bool {
 		return own.Allowance.Allow()
 	}
 	return s.addresses.Allow(wire.HostOf(r.RemoteAddr)) || own != nil && own.Allowance.AllowN(time.Now(), idleWeight)
-}
-
-// unsaved answers a request whose change the spool has not taken. err may be nil.
-func unsaved(w http.ResponseWriter, err error) error {
-	if err == nil || errors.Is(err, seat.ErrLeft) {
-		return err
-	}
-	return Unavailable(w, err)
 }

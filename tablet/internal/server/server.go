@@ -5,7 +5,6 @@ package server
 import (
 	"cmp"
 	"context"
-	"errors"
 	"net/http"
 	"net/netip"
 	"net/url"
@@ -23,25 +22,10 @@ import (
 	"velmora.example/roadside.git/internal/media/title"
 	"velmora.example/roadside.git/internal/play/passenger"
 	"velmora.example/roadside.git/tablet/internal/catalog"
-	"velmora.example/roadside.git/tablet/internal/edition"
-	"velmora.example/roadside.git/tablet/internal/link"
 	"velmora.example/roadside.git/tablet/internal/meter"
 	"velmora.example/roadside.git/tablet/internal/playback"
 	"velmora.example/roadside.git/tablet/internal/route"
 	"velmora.example/roadside.git/tablet/internal/seat"
-	"velmora.example/roadside.git/tablet/internal/spool"
-)
-
-// CauseHeader comes with a 503, so that an app can tell a passenger whether waiting will help.
-const (
-	CauseHeader     = "Roadside-Cause"
-	CauseConnection = "connection"
-	CauseTablet     = "tablet" // its credential or its disk
-	CauseCap        = "cap"    // the month's cellular is spent, and no access point is in range
-	CauseFull       = "full"   // too many other seats are playing
-
-	CauseUnreleased = "unreleased" // with a 404: the title's first day is yet to come
-	CauseAge        = "age"        // with a 403
 )
 
 // TitlePath gives the path at which a player opens a title.
@@ -118,22 +102,6 @@ func New(cfg Config) (s *Server, err error) {
 	return s, nil
 }
 
-// Unavailable answers a request that needed the origin.
-func Unavailable(w http.ResponseWriter, err error) error {
-	cause := CauseConnection
-	if wire.CredentialRefused(err) || errors.Is(err, spool.ErrUnavailable) {
-		cause = CauseTablet
-	}
-	if errors.Is(err, meter.ErrCellularCap) && errors.Is(err, link.ErrNoAccessPoint) {
-		cause = CauseCap
-	}
-	if errors.Is(err, seat.ErrFull) {
-		cause = CauseFull
-	}
-	w.Header().Set(CauseHeader, cause)
-	return wire.Errorf(http.StatusServiceUnavailable, "%v", err)
-}
-
 func (s *Server) beginView(w http.ResponseWriter, r *http.Request, own *seat.Seat) error {
 	label, err := strconv.ParseInt(cmp.Or(r.URL.Query().Get("label"), "0"), 10, 32)
 	if err != nil {
@@ -141,7 +109,7 @@ func (s *Server) beginView(w http.ResponseWriter, r *http.Request, own *seat.Sea
 	}
 	err = s.cfg.Seats.MayPlay(own)
 	if err != nil {
-		return Unavailable(w, err)
+		return Refuse(w, err)
 	}
 	chosen := playback.Choice{Title: r.PathValue("name"), Label: int32(label), Reports: r.URL.Query().Get(reportsKey) == "1"}
 	chosen.Player, err = playerOf(r)
@@ -151,20 +119,8 @@ func (s *Server) beginView(w http.ResponseWriter, r *http.Request, own *seat.Sea
 	own.NotePlayer(chosen.Player)
 	verbatim := strings.HasSuffix(r.URL.Path, "/published.m3u8") && !isExoPlayer(r)
 	id, view, err := own.Views.Begin(r.Context(), chosen, verbatim)
-	switch {
-	case errors.Is(err, seat.ErrUnsaved):
-		w.Header().Set(CauseHeader, CauseTablet)
-		return wire.Errorf(http.StatusServiceUnavailable, "%v", err)
-	case errors.Is(err, edition.ErrAgeLimit):
-		w.Header().Set(CauseHeader, CauseAge)
-		return wire.Errorf(http.StatusForbidden, "%v", err)
-	case errors.Is(err, edition.ErrUnreleased):
-		w.Header().Set(CauseHeader, CauseUnreleased)
-		return wire.Errorf(http.StatusNotFound, "%v", err)
-	case errors.Is(err, edition.ErrNoTitle):
-		return wire.Errorf(http.StatusNotFound, "%v", err)
-	case err != nil:
-		return Unavailable(w, err)
+	if err != nil {
+		return Refuse(w, err)
 	}
 	// The location is relative, so that the handler can be mounted under any prefix.
 	location := url.URL{Path: "../../views/" + id + "/" + view.Edition().Entry, RawQuery: entryQuery(r, view.Edition().Mixed(), view.Ticket().Player.Screen)}
@@ -178,17 +134,14 @@ func (s *Server) serveView(w http.ResponseWriter, r *http.Request, own *seat.Sea
 	if endIfSent(w, r) {
 		return nil
 	}
-	found, err := own.Views.FindOrMend(r.Context(), r.PathValue("id"))
-	switch {
-	case errors.Is(err, seat.ErrViewEnded), errors.Is(err, seat.ErrBusy):
-		return err
-	case err != nil:
-		return Unavailable(w, err)
+	found, err := own.Views.Use(r.Context(), r.PathValue("id"))
+	if err != nil {
+		return Refuse(w, err)
 	}
 	defer own.Views.Release(r.PathValue("id"))
 	err = s.cfg.Seats.Play(own)
 	if err != nil {
-		return Unavailable(w, err)
+		return Refuse(w, err)
 	}
 	view := s.serving(found)
 	name := r.URL.Query().Get(mixedKey)
@@ -209,7 +162,7 @@ const (
 )
 
 // putProgress answers once the time is in the spool.
-func (s *Server) putProgress(_ http.ResponseWriter, r *http.Request, own *seat.Seat) error {
+func (s *Server) putProgress(w http.ResponseWriter, r *http.Request, own *seat.Seat) error {
 	var p meter.Progress
 	err := wire.JSON.Read(r, maxReportBytes, &p)
 	if err != nil {
@@ -219,17 +172,11 @@ func (s *Server) putProgress(_ http.ResponseWriter, r *http.Request, own *seat.S
 	if err != nil {
 		return wire.Errorf(http.StatusBadRequest, "%v", err)
 	}
-	err = own.Views.TakeProgress(r.PathValue("id"), p)
+	err = own.Views.TakeProgress(r.Context(), r.PathValue("id"), p)
 	if err == nil && !p.Paused && s.cfg.Seats.IsPlaying(own) {
 		_ = s.cfg.Seats.Play(own) // A film that plays from its buffer keeps its turn.
 	}
-	switch {
-	case err == nil, errors.Is(err, seat.ErrViewEnded), errors.Is(err, seat.ErrBusy):
-		return err
-	case errors.Is(err, seat.ErrNoReports):
-		return wire.Errorf(http.StatusConflict, "this view was not begun with ?%s=1", reportsKey)
-	}
-	return wire.Errorf(http.StatusServiceUnavailable, "%v", err)
+	return Refuse(w, err)
 }
 
 // LicencePath is where players ask for DRM licences.
@@ -242,7 +189,7 @@ func (s *Server) serveLicence(w http.ResponseWriter, r *http.Request, _ *seat.Se
 	}
 	answer, err := s.cfg.Licence(r.Context(), request)
 	if err != nil {
-		return Unavailable(w, err)
+		return Refuse(w, err)
 	}
 	wire.SetType(w, wire.TypeBytes) // A browser must not run what another machine has sent.
 	w.WriteHeader(answer.Status)

@@ -35,7 +35,7 @@ type listEntry struct {
 func (s *Server) serveTag(w http.ResponseWriter, _ *http.Request, own *seat.Seat) error {
 	list := s.cfg.Titles.Titles(own.AgeLimit())
 	if list == nil {
-		return Unavailable(w, errors.New("the tablet has no list of titles yet"))
+		return Refuse(w, errors.New("the tablet has no list of titles yet"))
 	}
 	w.Header().Set("ETag", list.Tag())
 	return nil
@@ -59,7 +59,7 @@ func (s *Server) serveTitles(w http.ResponseWriter, r *http.Request, own *seat.S
 	}
 	list := s.cfg.Titles.Titles(own.AgeLimit())
 	if list == nil {
-		return Unavailable(w, fmt.Errorf("can't fetch the list of titles: %w", err))
+		return Refuse(w, fmt.Errorf("can't fetch the list of titles: %w", err))
 	}
 	answer := listAnswer{Current: err == nil, Titles: make([]listEntry, len(list.Titles))}
 	for i, listed := range list.Titles {
@@ -84,7 +84,7 @@ func (s *Server) serveCard(w http.ResponseWriter, r *http.Request, own *seat.Sea
 	}
 	card, err := s.cfg.Titles.Card(r.Context(), list.Titles[place].Name, digest)
 	if err != nil {
-		return Unavailable(w, fmt.Errorf("can't fetch the card: %w", err))
+		return Refuse(w, fmt.Errorf("can't fetch the card: %w", err))
 	}
 	return wire.JSON.Write(w, card)
 }

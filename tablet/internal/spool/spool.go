@@ -150,10 +150,20 @@ func (s *Store) Load(name string, value any) error {
 	const hashBytes = len(title.Hash{})
 	b, known := bytes.CutPrefix(b, []byte(Header))
 	if !known || len(b) < hashBytes || title.Hash(b) != savedSum(name, b[hashBytes:]) {
-		return fmt.Errorf("%s is damaged, or from a later release", path)
+		return fmt.Errorf("%s %w", path, ErrDamaged)
 	}
-	return wire.CBOR.Unmarshal(b[hashBytes:], value)
+	err = wire.CBOR.Unmarshal(b[hashBytes:], value)
+	if err != nil {
+		return fmt.Errorf("%s %w: %w", path, ErrDamaged, err)
+	}
+	return nil
 }
+
+// ErrDamaged marks a file that was read, and is of no use.
+var ErrDamaged = errors.New("is damaged, or from a later release")
+
+// IsLost reports the error of a file that is absent or damaged. After any other, it may yet be read.
+func IsLost(err error) bool { return errors.Is(err, fs.ErrNotExist) || errors.Is(err, ErrDamaged) }
 
 // Remove succeeds if the file is gone.
 func (s *Store) Remove(name string) error {
@@ -217,6 +227,21 @@ func (s *Store) ListUnder(prefix, suffix string) (files []File, err error) {
 	}
 	slices.SortFunc(files, func(a, b File) int { return a.ModTime().Compare(b.ModTime()) })
 	return files, err
+}
+
+// Names lists a folder in the spool, which may be absent. Unlike List, it leaves out no file whose details the disk refuses.
+func (s *Store) Names(folder string) (names []string, err error) {
+	if s.dir == "" {
+		return nil, nil
+	}
+	entries, err := os.ReadDir(s.Path(folder))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
+	for _, entry := range entries {
+		names = append(names, entry.Name())
+	}
+	return names, err
 }
 
 // ErrUnavailable marks a failure for which the spool's disk is to blame.

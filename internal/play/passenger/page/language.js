@@ -6,6 +6,8 @@ const given = await fetch("translations").then((answer) => answer.json()).catch(
 const translations = [given].flat().filter((translation) => translation?.words);
 if (!translations.some(({ language }) => language === "en")) translations.push({ language: "en", words: {} });
 const asked = new URLSearchParams(location.search).get("language");
+// Once a passenger has chosen one, this is what the address had named.
+const usual = new URLSearchParams(location.search).get("usual");
 const chosen = translations.find(({ language }) => language === asked) ?? translations[0];
 
 export const language = chosen.language;
@@ -39,7 +41,15 @@ function offerLanguages() {
   const options = translations.map(({ language: tag }) => element("option", { value: tag, selected: tag === language }, ownName(tag) ?? tag));
   $("#language").append(...options);
   $("#language").hidden = options.length < 2;
-  $("#language").addEventListener("change", ({ target }) => (location.search = new URLSearchParams({ language: target.value })));
+  $("#language").addEventListener("change", ({ target }) => reopenWith({ language: target.value, usual: usual ?? asked ?? "" }));
+}
+
+// It leaves no step for Back.
+const reopenWith = (query) => location.replace(`?${new URLSearchParams(query)}`);
+
+// Undoes a passenger's choice.
+export function restoreLanguage() {
+  if (usual !== null) reopenWith(usual ? { language: usual } : {});
 }
 
 translateDocument();

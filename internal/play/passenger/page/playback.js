@@ -2,6 +2,7 @@
 
 import { beginView, putProgress } from "./api.js";
 import { Licences } from "./drm.js";
+import { followAgeLimit, getAgeLimit } from "./limit.js";
 import { NativePlayer, needsNative } from "./native.js";
 import { sendAtOnce } from "./outbox.js";
 import { doubt } from "./screen.js";
@@ -59,6 +60,7 @@ export class Playback {
   #mended = false;
   #nativeFailures = { count: 0 };
   #stopped = new AbortController();
+  #attached;
   #waitingSince;
   #bookmark;
   #licences;
@@ -160,9 +162,10 @@ export class Playback {
 
   async #open() {
     try {
-      this.#place ??= await this.#bookmark.findPlace();
+      const [limit, place] = await Promise.all([getAgeLimit(), this.#place ?? this.#bookmark.findPlace()]);
+      this.#place = place;
       const begun = await beginView(this.#name);
-      if (!this.#stopped.signal.aborted) this.#attach(begun);
+      if (!this.#stopped.signal.aborted) this.#attach({ ...begun, limit });
     } catch (failure) {
       if (this.#stopped.signal.aborted) return;
       const message = messages[failure.cause] ?? messages.unplayable;
@@ -171,13 +174,19 @@ export class Playback {
     }
   }
 
-  #attach({ playlist, view }) {
+  #attach(begun) {
+    const { playlist, view, limit } = begun;
     this.#view = view;
+    this.#attached = new AbortController();
+    followAgeLimit(limit, playlist, this.#attached.signal, () => {
+      this.#detach();
+      this.#open(); // Its answer says why.
+    });
     this.#stopwatch = new Stopwatch(this.#video);
     this.#tell(this.#unlessTabletFails(messages.starting));
     this.#waitingSince = performance.now();
     this.#licences = new Licences();
-    this.#hls = needsNative(this.#video) ? this.#startNative(playlist) : this.#startHls(playlist, view);
+    this.#hls = needsNative(this.#video) ? this.#startNative(playlist) : this.#startHls(begun);
     if (!this.#paused) this.#video.play().catch(() => {}); // If the browser wants a tap first, the play button is shown.
   }
 
@@ -211,7 +220,7 @@ export class Playback {
     if (mayWork) setTimeout(() => this.#stopped.signal.aborted || this.#open(), retryAfter);
   }
 
-  #startHls(playlist, view) {
+  #startHls(begun) {
     // hls.js looks for an interstitial beside the page, and begins the film from its start when that fails.
     const hls = new Hls({ startPosition: this.#place.seconds || -1, backBufferLength: 60, enableInterstitialPlayback: false, ...this.#licences.settings });
     hls.on(Hls.Events.AUDIO_TRACKS_UPDATED, () => this.#chooseSavedSound(hls));
@@ -221,19 +230,20 @@ export class Playback {
       if (this.#started || this.#place.seconds <= latestStart) return;
       this.#detach();
       this.#place.seconds = this.#place.seconds < details.totalduration ? latestStart : 0;
-      this.#attach({ playlist, view });
+      this.#attach(begun);
     });
     hls.on(Hls.Events.FRAG_LOADED, (_, { frag }) => {
       this.#tabletFails = false;
       if (frag.type === "subtitle") this.#tellAside();
     });
     hls.on(Hls.Events.ERROR, (_, error) => this.#recover(error));
-    hls.loadSource(playlist);
+    hls.loadSource(begun.playlist);
     hls.attachMedia(this.#video);
     return hls;
   }
 
   #detach() {
+    this.#attached?.abort();
     this.#notePlace();
     this.#stalled = false;
     this.#report();
