@@ -80,7 +80,7 @@ func TestACutBodyThatCouldPassForWholeEndsInAReset(t *testing.T) {
 				r.server.ChunkTimeout, r.server.FfmpegTimeout = 200*time.Millisecond, 2*time.Second
 			}
 			address, _ := r.serveKept("127.0.0.1:0")
-			first := "http://" + address + "/titles/film/published.m3u8"
+			first := "http://" + address + screensSeat + "/titles/film/published.m3u8" // HTTP/1.0 is a proxy, and so never the operator.
 			for strings.HasSuffix(first, ".m3u8") {
 				first = w.call(http.MethodGet, first, "").follow(t)[0]
 			}
