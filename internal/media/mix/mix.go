@@ -112,32 +112,6 @@ func (t *Title) MixesTS() bool {
 	})
 }
 
-// LargestOfEachLanguage gives the title without the variants that are known to be only a smaller picture of another.
-func (t *Title) LargestOfEachLanguage() *Title {
-	largest := *t
-	largest.Variants = nil
-	for _, v := range t.Variants {
-		if !slices.ContainsFunc(largest.Variants, v.speaksAs) {
-			largest.Variants = append(largest.Variants, v)
-		}
-	}
-	return &largest
-}
-
-// speaksAs is false where the manifest doesn't tell.
-func (v *Variant) speaksAs(other *Variant) bool {
-	own, others := v.rungs[0], other.rungs[0]
-	if v.speech != other.speech || own.finding.Languages != others.finding.Languages {
-		return false
-	}
-	return own.finding.Languages != "" || own.isFragmented() && others.isFragmented()
-}
-
-// isFragmented reports fMP4, whose languages are in its init sections.
-func (r *rung) isFragmented() bool {
-	return !slices.ContainsFunc(r.media.Segments, func(s hls.Segment) bool { return r.inits[s.Init].Format != container.MP4 })
-}
-
 // hasOtherVariant counts one that is sound alone too, which players must not be shown.
 func hasOtherVariant(top *hls.Playlist, playlist string) bool {
 	return slices.ContainsFunc(top.Renditions, func(r hls.Rendition) bool { return r.Role == hls.Variant && r.Path != playlist })

@@ -80,7 +80,7 @@ func (t *Title) contentOf(listings ...listing) content {
 	}
 	slices.Sort(sides)
 	v := t.Variants[listings[0].variant]
-	return content{v.speech, v.rungs[0].finding.Languages, listings[0].VideoRange, strings.Join(slices.Compact(sides), "\n")}
+	return content{v.speech, v.rungs[0].finding.Languages, cmp.Or(listings[0].VideoRange, "SDR"), strings.Join(slices.Compact(sides), "\n")}
 }
 
 // An option is a variant as one screen would get it.
@@ -109,7 +109,8 @@ func (t *Title) options(screen display.Size) (options []option) {
 	return options
 }
 
-// For gives a title that is On a player's screen without the variants that it has no use for. Each language, sound and range keeps one.
+// For gives a title that is On a player's screen without the variants that it has no use for. Each language keeps one, and so does each
+// sound and range that it can decode. Those in its own codecs come first.
 func (t *Title) For(p display.Player) *Title {
 	if len(t.Variants) == 1 {
 		return t
@@ -131,7 +132,20 @@ func (t *Title) For(p display.Player) *Title {
 	if len(shown.Variants) == 0 {
 		return t
 	}
+	if !isProtected {
+		shown.preferCodecs(p.Codecs)
+	}
 	return &shown
+}
+
+// preferCodecs keeps a variant in another known codec only for a language that those lack.
+func (t *Title) preferCodecs(codecs []display.Codec) {
+	isOwn := func(v *Variant) bool { return slices.Contains(codecs, v.codec) }
+	own := slices.DeleteFunc(slices.Clone(t.Variants), func(v *Variant) bool { return !isOwn(v) })
+	others := slices.DeleteFunc(t.Variants, func(v *Variant) bool {
+		return isOwn(v) || v.codec != "" && slices.ContainsFunc(own, func(o *Variant) bool { return t.covers(o, v) })
+	})
+	t.Variants = append(own, others...)
 }
 
 // without leaves out each option that loses to another with the same content.

@@ -6,6 +6,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"velmora.example/roadside.git/internal/media/display"
@@ -66,6 +67,42 @@ func TestAPlayerIsShownTheThriftiestLadderThatServesIt(t *testing.T) {
 		shown := menu(strings.Split(c.rungs, ",")...).On(player.Screen).For(player)
 		require.Equal(t, c.want, named(shown.Top(func(int) string { return "" })), c)
 		require.Equal(t, strings.Contains(c.rungs, "b 720 h264"), shown.HasChoice(), c)
+	}
+}
+
+// twoCodecs lists H.264 and a larger HEVC, each with further attributes. The group "both" has a dub that "own" lacks.
+func twoCodecs(h264, hevc string) *mix.Title {
+	const sound = `#EXT-X-MEDIA:TYPE=AUDIO,GROUP-ID="%s",NAME="%s in %[1]s",LANGUAGE="%[2]s",URI="%[2]s-%[1]s.m3u8"` + "\n"
+	const media = "#EXT-X-TARGETDURATION:4\n#EXTINF:4,\n0.ts\n#EXT-X-ENDLIST\n"
+	m := &title.Manifest{Entry: "top.m3u8"}
+	for i, name := range []string{"0-hevc-720.m3u8", "1-h264-360.m3u8"} {
+		m.Files = append(m.Files, title.File{Path: name, Parts: []title.Part{{Inline: []byte("#EXTM3U\n" + media)}}})
+		m.Tracks = append(m.Tracks, title.Track{Playlist: name, Chunks: []title.Chunk{{Size: 90 >> i, Micros: 4e6}}})
+		m.Findings = append(m.Findings, title.Finding{Track: i, Lead: i, Languages: "none"})
+	}
+	top := "#EXTM3U\n" + fmt.Sprintf(sound, "both", "en") + fmt.Sprintf(sound, "both", "pt") + fmt.Sprintf(sound, "own", "en") +
+		`#EXT-X-STREAM-INF:BANDWIDTH=6,RESOLUTION=640x360,CODECS="avc1.42c01e,mp4a.40.2",` + h264 + "\n1-h264-360.m3u8\n" +
+		`#EXT-X-STREAM-INF:BANDWIDTH=9,RESOLUTION=1280x720,CODECS="hvc1.1.6.L93.90,mp4a.40.2",` + hevc + "\n0-hevc-720.m3u8\n"
+	m.Files = append(m.Files, title.File{Path: m.Entry, Parts: []title.Part{{Inline: []byte(top)}}})
+	return mix.New(m, m.Ladders())
+}
+
+func TestAPlayerThatKeepsToOneVariantHasItsCodecAndEveryLanguage(t *testing.T) {
+	const both, own = `AUDIO="both"`, `AUDIO="own"`
+	for _, c := range []struct{ h264, hevc, codecs, want string }{
+		{both, both, "", "hevc-720"},
+		{both, both, "h264", "h264-360"},
+		{both, both + ",VIDEO-RANGE=SDR", "h264", "h264-360"},
+		{both, both + ",VIDEO-RANGE=HLG", "h264", "h264-360"},
+		{both, own, "h264", "h264-360"},
+		{own, both, "h264", "h264-360 hevc-720"},
+		{both, own, "", "h264-360 hevc-720"},
+		{own, both, "", "hevc-720"},
+	} {
+		player, err := display.ParsePlayer("", c.codecs)
+		require.NoError(t, err)
+		shown := twoCodecs(c.h264, c.hevc).For(player).LargestOfEachLanguage()
+		assert.Equal(t, c.want, named(shown.Top(func(int) string { return "" })), c)
 	}
 }
 
