@@ -35,6 +35,8 @@ type header struct {
 	found     int
 	missing   []string
 	repeated  string
+	// doubtful is a line above it that may be a title or a row.
+	doubtful string
 
 	decimalMark atomic.Uint32 // the one that numbers have used so far, or 0
 	points      points
@@ -54,6 +56,9 @@ func findHeader(text *bufio.Reader, columns []Column) (*header, error) {
 		if len(head.missing) == 0 {
 			if head.repeated != "" {
 				return nil, fmt.Errorf("line %d: two columns are named %q", number, head.repeated)
+			}
+			if err := head.checkTitle(start[:len(start)-len(rest)], rest[length:]); err != nil {
+				return nil, err
 			}
 			_, err = text.Discard(len(start) - len(rest) + length)
 			return head, err

@@ -127,6 +127,9 @@ func (t Reader) readHeader(name string, r io.Reader, columns []Column) (*header,
 	head.table = name
 	head.points.areDecimal.Store(t.DecimalPoints)
 	t.noteUnused(head)
+	if head.doubtful != "" {
+		t.noter(name)("lines above the header are taken for a title, and left out", head.doubtful)
+	}
 	rows := splitter{separator: head.separator, width: len(head.headings)}
 	return head, &blockCutter{r: text, rows: rows, lines: head.lastLine}, nil
 }

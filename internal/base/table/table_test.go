@@ -62,6 +62,7 @@ func TestFormsThatPeopleSave(t *testing.T) {
 		"joined exports":   "name,length_m,count\né,1.5,3\n\ufeffname,length_m,count\nb,1200,40\n",
 		"bare quotes":      "name,x,length_m,count\né,5\" pole,1.5,3\nb,The \"Ship\",1200,40\n",
 		"nested quotes":    "name,x,length_m,count\né,\"Hall \"North\"\",1.5,3\nb,\"Ship\" Inn,1200,\"40\"\n",
+		"labels above":     "Site,Length,Number\n" + clean,
 		"title":            "sep=,\nSites, \"north\" side; 2027\n\n" + clean,
 	} {
 		sites, err := read(text)
@@ -73,11 +74,13 @@ func TestFormsThatPeopleSave(t *testing.T) {
 func TestErrorsNameLineValueAndCause(t *testing.T) {
 	const head = "A title\nname,length_m,count\n\n"
 	for text, want := range map[string]string{
-		"":                            "t.csv: the file is empty",
-		"PK\x03\x04\x00\x00":          "this is not text",
-		"name,metres,count\n":         `line 1: no column named length_m in the header "name,metres,count"`,
-		"name,length_m,count,Count\n": `two columns are named "count"`,
-		head + "a,x,1\n":              `t.csv line 4: length_m "x" is not a number`,
+		"":                                          "t.csv: the file is empty",
+		"PK\x03\x04\x00\x00":                        "this is not text",
+		"name,metres,count\n":                       `line 1: no column named length_m in the header "name,metres,count"`,
+		"name,length_m,count,Count\n":               `two columns are named "count"`,
+		"A\na,1,1\nname,length_m,count\nz,1,1\n":    "line 2 looks like a row, and the header is on line 3",
+		"a;1,5;1\nname;length_m;count":              "line 1 looks like a row",
+		head + "a,x,1\n":                            `t.csv line 4: length_m "x" is not a number`,
 		"\r\nname,length_m,count\r\n\r\na,y,1\r\n":  `line 4: length_m "y"`,
 		head + "a,NaN,1\n":                          `length_m "NaN" is not a number`,
 		head + "a,-1,1\n":                           `length_m "-1" is less than 0`,
@@ -105,6 +108,13 @@ func readNoting(reader table.Reader, text string) (sites []site, notes []string,
 		}
 	})
 	return sites, notes, err
+}
+
+func TestALineAboveASingleHeadingIsNamed(t *testing.T) {
+	var notes []string
+	reader := table.Reader{Note: func(what, example string) { notes = append(notes, what+": "+example) }}
+	require.NoError(t, reader.Read("t.csv", strings.NewReader("bus-1\nname\ntram-1\n"), table.Columns("name"), func(*table.Row) {}))
+	require.Equal(t, []string{"lines above the header are taken for a title, and left out: bus-1"}, notes)
 }
 
 func TestHeadingThatNearlyMatchesIsNamed(t *testing.T) {
