@@ -19,3 +19,14 @@ func TestTheManualNamesTheFolderThatTheUnitReads(t *testing.T) {
 	}
 	require.Subset(t, folders("../../deploy/roadside-origin.service"), folders("../../docs/origin.md"))
 }
+
+// A credential that can't be rewritten goes on trusting retired keys.
+func TestTheBackupsUnitCanRewriteItsCredential(t *testing.T) {
+	unit, err := os.ReadFile("../../deploy/roadside-backup.service")
+	require.NoError(t, err)
+	used := regexp.MustCompile(`backup /var/lib/(\S+) --credential (/var/lib/([\w-]+)/\S+)`).FindStringSubmatch(string(unit))
+	require.NotNil(t, used)
+	require.NotEqual(t, used[1], used[3], "a backup has no secret keys")
+	require.Regexp(t, `(?m)^StateDirectory=.*\b`+used[3]+`$`, string(unit))
+	require.Regexp(t, `(?m)^ExecStartPre=.* /etc/roadside/backup.pem `+used[2]+`$`, string(unit))
+}

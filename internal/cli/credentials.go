@@ -13,7 +13,7 @@ import (
 
 func credentialsCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "credentials", Short: "Give out and revoke credentials"}
-	cmd.AddCommand(tokenCommand(), tokensCommand(), enrolCommand(), renewCommand(), revokeCommand(), issueCommand())
+	cmd.AddCommand(tokenCommand(), tokensCommand(), enrolCommand(), renewCommand(), revokeCommand(), vouchCommand(), issueCommand())
 	return cmd
 }
 
@@ -116,6 +116,28 @@ func revokeCommand() *cobra.Command {
 				"That name is barred all the same, and --unrecorded says that it is right", args[0], args[1])
 		}
 		fmt.Fprintf(cmd.OutOrStdout(), "revoked %s/%s\n", args[0], args[1])
+		return nil
+	})
+}
+
+func vouchCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "vouch",
+		Short: "Let a restored origin renew the credentials in its backup",
+		Long: "An origin that is restored from before a forced rotation can't learn what was revoked since the backup. So it renews\n" +
+			"no certificate of the retired keys, and roadside status says so. Repeat those revocations first: this lets in all the others.",
+		Args: cobra.NoArgs,
+	}
+	return new(operatorFlags).operate(cmd, func(client *originapi.Client, _ []string) error {
+		answer, err := client.Vouch(cmd.Context())
+		switch {
+		case err != nil:
+			return err
+		case answer.WasAwaited:
+			fmt.Fprintln(cmd.OutOrStdout(), "the credentials on record are renewed from now on, and devices ask again within a minute")
+		default:
+			fmt.Fprintln(cmd.OutOrStdout(), "the origin was not waiting for that")
+		}
 		return nil
 	})
 }

@@ -15,6 +15,7 @@ const (
 	PathRenew   = "/v1/keys/renew"   // POST a certificate, as CBOR: the same under the keys in use
 	PathHolders = "/v1/keys/holders" // GET, for operators: []Holder
 	PathRevoked = "/v1/keys/revoked" // GET, for operators: trust.RevocationList
+	PathVouch   = "/v1/keys/vouch"   // POST, for operators: Vouched
 )
 
 // Limits on the bodies of those.
@@ -39,6 +40,17 @@ func (c *Client) Holders(ctx context.Context) (holders []Holder, err error) {
 func (c *Client) Revoked(ctx context.Context) (list trust.RevocationList, err error) {
 	err = c.Call(ctx, wire.JSON, http.MethodGet, PathRevoked, nil, &list)
 	return list, err
+}
+
+// Vouched says whether the origin had been waiting for that.
+type Vouched struct {
+	WasAwaited bool `json:"was_awaited"`
+}
+
+// Vouch has a restored origin renew the credentials on record, though it may have lost revocations that a retired key signed.
+func (c *Client) Vouch(ctx context.Context) (answer Vouched, err error) {
+	err = c.Command(ctx, PathVouch, struct{}{}, &answer)
+	return answer, err
 }
 
 // Greet shakes hands with a node, which tells the client's bundle of any later keys.

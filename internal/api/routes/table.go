@@ -129,6 +129,7 @@ var (
 	Revoke  = command[originapi.Subject, originapi.Revoked]("revoke", originapi.PathRevoke, "End a name's credentials and tokens")
 	Holders = read[[]originapi.Holder]("listHolders", originapi.PathHolders, "The credentials on record, and how far each has followed the keys")
 	Revoked = read[trust.RevocationList]("listRevoked", originapi.PathRevoked, "The sealed list of revocations, for roadside keys rotate")
+	Vouch   = command[done, originapi.Vouched]("vouch", originapi.PathVouch, "Have a restored origin renew certificates of a retired authority")
 
 	Audit = read[[]originapi.Action]("listAudit", originapi.PathAudit, "A page of the audit log").
 		takes("after", "Only the entries after the one with this ID").takes("since", "Only those since this time, in RFC 3339")

@@ -30,7 +30,7 @@ func TestKnownIssueAPurgeThatNoDiskTookIsForgottenAtAPowerCut(t *testing.T) {
 	known.Bug(t, b.IsLost() || b.ends(7), "after a power cut, a pass from before the purge is honoured again")
 }
 
-// A thief of the retired key could have signed the same list.
+// The site is off from before the restore until a later rotation has ended. A thief of the retired key could have signed the same list.
 func TestKnownIssueARevocationThatSleptThroughARotationIsLostAtARestore(t *testing.T) {
 	b := newBench(t)
 	b.take(b.sign(0, b.at(1, 5), "", "stolen"))

@@ -363,6 +363,11 @@ func (w *credentialWorld) restoreFrom(saved modelBackup, first *trust.Authority)
 		w.Stop(0)
 	}
 	w.start()
+	if saved.step.OldestAccepted() < w.step().OldestAccepted() { // Each of the model's steps is forced.
+		w.requireNoneRenewed()
+	}
+	_, err := w.Operator.Vouch(w.t.Context())
+	require.NoError(w.t, err)
 	reopen(w.Cluster) // Its access points are credentials alone.
 	w.onRecord = maps.Clone(saved.onRecord)
 	for _, h := range w.issued {
@@ -376,6 +381,15 @@ func (w *credentialWorld) restoreFrom(saved modelBackup, first *trust.Authority)
 	for _, h := range w.issued {
 		if h.ended && w.random.IntN(3) == 0 {
 			_ = w.request(h)
+		}
+	}
+}
+
+// requireNoneRenewed tries the certificates of retired authorities, before an operator has vouched.
+func (w *credentialWorld) requireNoneRenewed() {
+	for _, h := range w.issued {
+		if !w.Authority.Bundle.Accepts(h.certificate()) {
+			require.Equal(w.t, http.StatusForbidden, wire.Status(w.request(h)), h.Subject())
 		}
 	}
 }

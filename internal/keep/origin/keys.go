@@ -59,6 +59,15 @@ func (c *credentialIssuer) holders(*http.Request) ([]originapi.Holder, error) {
 	return c.catalogue.Credentials.Holders(), nil
 }
 
+// vouch first has the keys on record, or the restoration would be worked out again.
+func (c *credentialIssuer) vouch(r *http.Request, _ struct{}) (originapi.Vouched, error) {
+	err := c.catalogue.Credentials.RecordKeyStep(c.asItself(r.Context()), c.config.Authority)
+	if err != nil {
+		return originapi.Vouched{}, err
+	}
+	return c.catalogue.Credentials.Vouch(r.Context(), c.config.Authority)
+}
+
 // checkKeys refuses keys that are not the cluster's. An earlier release put none on record, but its keys sealed the saved revocations.
 func checkKeys(dir string, bundle *trust.Bundle, records *catalogue.Catalogue) error {
 	path := filepath.Join(dir, "revocations")

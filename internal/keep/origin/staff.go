@@ -35,6 +35,7 @@ func (s *router) routeStaff() {
 			return s.catalogue.Credentials.RevokeOne(r.Context(), s.config.Authority, subject)
 		}),
 		routes.OpenAPI: wire.Query(wire.JSON, func(*http.Request) (any, error) { return openapi.Description() }),
+		routes.Vouch:   command(s.commands, smallBytes, s.issuer.vouch),
 		routes.Holders: wire.Query(wire.JSON, s.issuer.holders),
 		routes.Revoked: wire.Query(wire.JSON, func(*http.Request) (*trust.RevocationList, error) {
 			return s.catalogue.Credentials.ForKeys(s.config.Authority), nil

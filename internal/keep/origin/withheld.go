@@ -114,6 +114,9 @@ func (w *Withheld) Changed() <-chan struct{} {
 // Awaited gives what a restored origin waits for before it opens. It is zero for one that is open.
 func (w *Withheld) Awaited() originapi.Awaited { return w.catalogue.Withheld.Awaited() }
 
+// AwaitsVouching is catalogue.Credentials.AwaitsVouching.
+func (w *Withheld) AwaitsVouching() bool { return w.catalogue.Credentials.AwaitsVouching(w.authority) }
+
 // AgeLimit gives the write that belongs with each change of that setting. The count rises with each.
 func (w *Withheld) AgeLimit(group string, age *int, count int64) clientv3.Op {
 	return w.catalogue.Withheld.AgeLimit(group, age, count)

@@ -24,6 +24,9 @@ func (v *fleetView) laterEraProblem(era uint32) string {
 		"If this one is to replace that, back it up, and restore with --era %d", name, latest, era, latest+1)
 }
 
+const unvouchedProblem = "restored with keys that lack the revocations since the backup, so no device or operator with retired keys is let in. " +
+	"Repeat those revocations, and then run roadside credentials vouch"
+
 // awaitedProblem is empty unless a restored origin is waiting to hear what was withheld.
 func awaitedProblem(awaited originapi.Awaited) string {
 	if awaited.Needed == 0 {

@@ -212,6 +212,7 @@ func TestAfterALeakABackupIsRestoredUnderNewKeys(t *testing.T) {
 		require.NoError(t, err)
 		d.start()
 
+		d.must(d.asAdmin("credentials", "vouch"))
 		require.ErrorContains(t, d.watches(intruder), "not the one on record")
 		d.Await(func() error { return d.watches(first) }) // The origin opens once the access point has handed back its list.
 		d.Await(func() error { return d.answersHello(first, 0) })

@@ -114,6 +114,7 @@ func operatorRoutes(city *scenario.City) []route {
 		{"POST " + originapi.PathPurge, true, false, func(ctx context.Context, c client) (any, error) { return c.Purge(ctx, "short") }},
 		{"POST " + originapi.PathSweep, true, false, func(ctx context.Context, c client) (any, error) { return nil, c.Sweep(ctx) }},
 		command(originapi.PathReopen, struct{}{}, false),
+		command(originapi.PathVouch, struct{}{}, false),
 		command(originapi.PathLease, originapi.LeaseTerm{}, false),
 		command(originapi.PathTokens, originapi.TokenRequest{Role: trust.RoleTablet, Names: []string{"bus"}, Replace: true}, false),
 		command(originapi.PathRevoke, originapi.Subject{Role: trust.RoleTablet, Name: "bus"}, false),

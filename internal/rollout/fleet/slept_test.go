@@ -1,10 +1,13 @@
 package fleet_test
 
 import (
+	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"velmora.example/roadside.git/internal/api/fleetapi"
 	"velmora.example/roadside.git/internal/api/trust"
 	"velmora.example/roadside.git/internal/api/wire"
 	"velmora.example/roadside.git/internal/api/withhold"
@@ -29,6 +32,7 @@ func TestARevocationFromBeforeARotationOutlivesARestore(t *testing.T) {
 	}
 	d.restore(saved)
 	require.ErrorContains(t, d.watches(stolen), "is revoked")
+	d.await(func(s *fleetapi.Status) bool { return s.Problem == "" })
 
 	recovered := d.enrolled(trust.RoleTablet, "stolen")
 	d.Stop(0)
@@ -48,7 +52,40 @@ func TestAForcedRotationLeavesAThiefsRevocationsInTheKeysBehind(t *testing.T) {
 		d.must(d.asAdmin("keys", "rotate", d.keys, "--force"))
 	}
 	d.restore(saved)
+	d.must(d.asAdmin("credentials", "vouch"))
 	require.NoError(t, d.watches(wronged))
+}
+
+func TestAnOriginThatIsRestoredFromBeforeAForcedRotationRenewsNobodyUntilVouchedFor(t *testing.T) {
+	t.Parallel()
+	d := newDesk(t)
+	sound := d.enrolled(trust.RoleTablet, "sound")
+	first, err := trust.LoadCredential(filepath.Join(d.keys, trust.TabletFile))
+	require.NoError(t, err)
+	saved, stolen := d.revokeAfterABackup(trust.RoleOperator)
+	for range 3 {
+		d.must(d.asAdmin("keys", "rotate", d.keys, "--force"))
+	}
+	for range 2 { // The second restore is of the first one's backup.
+		d.restore(saved)
+		for _, holder := range []*trust.Credential{stolen, sound, first} {
+			require.ErrorContains(t, d.watches(holder), "credentials vouch")
+		}
+		d.await(func(s *fleetapi.Status) bool { return strings.Contains(s.Problem, "credentials vouch") })
+		saved = t.TempDir()
+		_, err = backup.Save(t.Context(), d.Operator, d.Authority.Bundle, saved)
+		require.NoError(t, err)
+	}
+	require.NoError(t, d.watches(d.enrolled(trust.RoleTablet, "new")))
+
+	d.must(d.asAdmin("credentials", "revoke", "operator", "stolen"))
+	d.must(d.asAdmin("credentials", "vouch"))
+	d.Stop(0)
+	d.start()
+	require.ErrorContains(t, d.watches(stolen), "is revoked")
+	require.NoError(t, d.watches(sound))
+	require.NoError(t, d.watches(first))
+	d.await(func(s *fleetapi.Status) bool { return s.Problem == "" })
 }
 
 func TestARevocationThatHasLeftTheListOutlivesARestore(t *testing.T) {

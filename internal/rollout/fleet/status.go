@@ -117,6 +117,9 @@ func (v *survey) problem(awaited, lost string, secret map[string]bool) string {
 		retiring := v.named(doing.Retiring)
 		problems = append(problems, "keep "+retiring.String()+" running: retired, but the copies there could not all be replaced")
 	}
+	if v.node.host.Withheld().AwaitsVouching() {
+		problems = slices.Insert(problems, 0, unvouchedProblem)
+	}
 	problems = append(problems, v.laterEraProblem(v.node.host.Era), lost, v.catalogue.unreadableProblem(secret))
 	fault := v.node.host.Fault()
 	if fault != nil {

@@ -78,6 +78,8 @@ const (
 	standingRevoked
 	// standingDoubtful is on record only in a backup so old that its revocation may have left the list since.
 	standingDoubtful
+	// standingUnvouched is genuine, but was not seen since a restore that may have lost its revocation for good.
+	standingUnvouched
 	standingOther
 )
 
@@ -89,7 +91,7 @@ func (c *Credentials) standingOf(authority *trust.Authority, shown Shown) standi
 		return standingRevoked
 	case recorded && !shown.accepted && record.value.Step < c.restoration(authority).TrustedFrom && prunable(authority, shown.Subject()):
 		return standingDoubtful
-	case record.value.Holding == shown.Holding && record.value.Step >= shown.Step:
+	case shown.accepted && record.value.Holding == shown.Holding && record.value.Step >= shown.Step: // That is each request's way.
 		return standingRecorded
 	}
 	genuine := authority.Known(shown.Subject())
@@ -97,8 +99,12 @@ func (c *Credentials) standingOf(authority *trust.Authority, shown Shown) standi
 		genuine = append(genuine, record.value.Holding)
 	}
 	genuine = slices.DeleteFunc(genuine, func(h trust.Holding) bool { return c.isRevoked(h.Identity) })
-	switch {
-	case slices.Contains(genuine, shown.Holding):
+	switch isGenuine := slices.Contains(genuine, shown.Holding); {
+	case isGenuine && !shown.accepted && record.value.Step < c.restoration(authority).UnvouchedBefore:
+		return standingUnvouched
+	case record.value.Holding == shown.Holding && record.value.Step >= shown.Step:
+		return standingRecorded
+	case isGenuine:
 		return standingBehind
 	case len(genuine) == 0 && shown.accepted:
 		return standingNew
@@ -167,6 +173,9 @@ func (c *Credentials) Renew(ctx context.Context, authority *trust.Authority, cer
 		return nil, wire.Errorf(http.StatusForbidden, "the credential of %s is revoked", key)
 	case standings[0] == standingDoubtful:
 		return nil, wire.Errorf(http.StatusForbidden, "the restored backup is too many rotations old to vouch for %s: enrol it again with a new token", key)
+	case standings[0] == standingUnvouched:
+		return nil, wire.Errorf(http.StatusForbidden, "the restored origin can't know whether %s was revoked since its backup: "+
+			"it waits for an operator's roadside credentials vouch", key)
 	case standings[0] == standingOther:
 		return nil, wire.Errorf(http.StatusForbidden, "this credential of %s is not the one on record: enrol it again with a new token", key)
 	}

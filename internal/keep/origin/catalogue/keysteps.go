@@ -6,6 +6,7 @@ import (
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
+	"velmora.example/roadside.git/internal/api/originapi"
 	"velmora.example/roadside.git/internal/api/trust"
 )
 
@@ -25,6 +26,9 @@ type restoration struct {
 	// TrustedFrom is the step before which a tablet's record is not enough to renew it. It is 0 unless a
 	// backup was so old that revocations from after it may have been pruned.
 	TrustedFrom trust.Step
+	// UnvouchedBefore is the same for every role, until an operator vouches. It is 0 unless a key has been retired since the
+	// backup, and the keys' files lack the revocations that it signed. No device can hand those back.
+	UnvouchedBefore trust.Step `cbor:",omitempty"`
 }
 
 // restoration works the row out, if RecordKeyStep has yet to write this era's. It needs the lock.
@@ -43,7 +47,34 @@ func (c *Credentials) restoration(authority *trust.Authority) restoration {
 	if last.BackedUp.Outlived(last.Step) {
 		last.TrustedFrom = max(last.TrustedFrom, last.BackedUp+2) // A node may have been a step ahead of the backup.
 	}
+	carried := authority.Carried()
+	if last.BackedUp.OldestAccepted() < last.Step.OldestAccepted() && (carried == nil || carried.Version.Era >= era) {
+		last.UnvouchedBefore = last.Step
+	}
 	return last
+}
+
+// AwaitsVouching reports a restored origin that renews no certificate of a retired authority, since it may have lost its revocation.
+func (c *Credentials) AwaitsVouching(authority *trust.Authority) bool {
+	c.mirror.mu.RLock()
+	defer c.mirror.mu.RUnlock()
+	return c.restoration(authority).UnvouchedBefore > 0
+}
+
+// Vouch is a command's one step. It takes an operator's word that the revocations since the backup have been repeated.
+func (c *Credentials) Vouch(ctx context.Context, authority *trust.Authority) (answer originapi.Vouched, err error) {
+	err = c.mirror.Update(ctx, func() error {
+		c.mirror.mu.RLock()
+		restored, unchanged := c.restoration(authority), c.restorations.unchanged(restorationName)
+		c.mirror.mu.RUnlock()
+		answer.WasAwaited, restored.UnvouchedBefore = restored.UnvouchedBefore > 0, 0
+		return c.mirror.writeStep(ctx, Step{Last: true, Answer: answer}, []clientv3.Cmp{unchanged},
+			c.restorations.put(restorationName, restored), c.log.logged(ctx, "vouch", "for the credentials on record"))
+	})
+	if err != nil {
+		return answer, err
+	}
+	return answer, c.mirror.Sync(ctx)
 }
 
 // CheckKeys fails unless a node's keys are on the one line of steps that the cluster has served with, and at most one
