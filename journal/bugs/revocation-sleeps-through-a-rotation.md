@@ -21,16 +21,28 @@ No retired key gains any trust. The forced rotation after a leak fetches nothing
 | Let only the site go on refusing | It would keep a thief's revocations for good, and the origin would still serve the tablet |
 | Trust a key that was retired without `--force` | One recovery from a leak is just such a rotation |
 
+## A forced third step
+
+The keys lack the revocations if the third step was forced. Their only trace is then a list under the retired key, and a thief of that key can give a sleeping site the same bytes. No rule can take the one and drop the other.
+
+We first left that open. But the origin does know that it can't know: a key has been retired since its backup, and its keys carry no list. It now renews no certificate of a retired authority, of any role, until the operator has repeated the revocations and run `credentials vouch`.
+
+| option | why not |
+| --- | --- |
+| Refuse for good | Each recovery from a leak would need a token for every device |
+| Let `reopen` stand for that word | It is given to get views going, with no thought of this |
+| A flag of `restore` | The revocations can be repeated only once the origin runs |
+
 ## What is left
 
-The keys lack the revocation if the third step was forced, came after the restore, or was taken with c202f09c. Its only trace is then a list under the retired key.
-A thief of that key can give a sleeping site the same bytes, with the same backup and keys at the origin. So no rule can take the one and drop the other.
+A rotation that ends after the restore, while every device that knows of the revocation is still off. The origin has served the revoked device all along, so no rule on renewals helps.
 
 ## Cost
 
-The two files grow with the list. Operators have one more route, `/v1/keys/revoked`.
+The two files grow with the list. Operators have two more routes, `/v1/keys/revoked` and `/v1/keys/vouch`. A recovery from a leak takes one more command, and the fleet is shut out until then.
 
 ## Test
 
 `TestARevocationFromBeforeARotationOutlivesARestore`, which failed before, and `TestAForcedRotationLeavesAThiefsRevocationsInTheKeysBehind`, in internal/rollout/fleet.
+The forced step is `TestAnOriginThatIsRestoredFromBeforeAForcedRotationRenewsNobodyUntilVouchedFor` there.
 What is left is `TestKnownIssueARevocationThatSleptThroughARotationIsLostAtARestore` in internal/api/withhold.
