@@ -134,7 +134,7 @@ func vouchCommand() *cobra.Command {
 		case err != nil:
 			return err
 		case answer.WasAwaited:
-			fmt.Fprintln(cmd.OutOrStdout(), "the credentials on record are renewed from now on, and devices ask again within a minute")
+			fmt.Fprintln(cmd.OutOrStdout(), "the credentials on record are renewed from now on, and devices ask again in about a minute")
 		default:
 			fmt.Fprintln(cmd.OutOrStdout(), "the origin was not waiting for that")
 		}
