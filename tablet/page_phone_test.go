@@ -53,6 +53,17 @@ func TestBackClosesAFilmsDetailsAndLeavesNoDeadStep(t *testing.T) {
 	s.WaitFor(video + `.currentTime > 0 && !about.open`)
 	s.run(`history.back()`)
 	s.WaitFor(isAtFirstStep)
+	for _, buttons := range [][]string{{"#back"}, {"#next", "#back"}} {
+		open()
+		s.Tap("#about a")
+		for _, button := range buttons {
+			s.WaitFor(video + `.currentTime > 0 && !next.hidden`)
+			s.run(video + `.pause()`)
+			s.Tap(button)
+		}
+		s.WaitFor(`player.hidden`)
+		require.True(t, browsertest.Eval[bool](s.Browser, isAtFirstStep))
+	}
 }
 
 // A phone's large text either zooms the page, which narrows it, or raises the size of an em.
@@ -82,6 +93,38 @@ func TestLargeTextOnAPhoneScrollsNothingSideways(t *testing.T) {
 			s.WaitFor(video + `.currentTime > 0 && !next.hidden`)
 			s.run(video + `.pause()`)
 			fits("player")
+		})
+	}
+}
+
+func TestLargeTextOnAPhonesSideHidesNothing(t *testing.T) {
+	for name, c := range map[string]struct{ height, font int64 }{"usual": {360, 16}, "zoomed": {180, 16}, "larger": {360, 24}, "large": {360, 32}} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t)
+			w.series([]*int{new(18), new(18)}, w.realEpisode)
+			r := w.rider(withCellular(w))
+			s := &screen{Browser: browsertest.Start(t, chromedp.Flag("blink-settings", fmt.Sprint("defaultFontSize=", c.font)))}
+			s.Do(chromedp.EmulateViewport(2*c.height, c.height, chromedp.EmulateTouch), chromedp.Navigate("http://"+w.serve(nil, r.PassengerHandler())))
+			// areClear takes parts that must begin on the screen, and overlap no other.
+			areClear := func(parts, picture string) {
+				s.Screenshot("side-" + name + "-" + picture)
+				require.Empty(t, browsertest.Eval[[]string](s.Browser, fmt.Sprintf(`[...document.querySelectorAll(%q)].filter((part) => part.checkVisibility()).filter((part, _, all) => {
+					const a = part.getBoundingClientRect();
+					const meets = (b) => a.left < b.right - 1 && b.left < a.right - 1 && a.top < b.bottom - 1 && b.top < a.bottom - 1;
+					return a.right > innerWidth + 1 || a.top + Math.min(a.height, 48) > innerHeight + 1 || all.some((other) => other !== part && meets(other.getBoundingClientRect()));
+				}).map((part) => part.id || part.tagName)`, parts)), picture)
+			}
+			s.WaitFor(`(document.querySelector(".grid").scrollIntoView(), document.querySelector(".grid .card img") && !seat.hidden)`)
+			s.run(`document.querySelector("#more").style.height = "200vh"; document.querySelector(".grid").scrollIntoView()`)
+			areClear("header, .grid .card", "browse")
+			s.run(`more.style.height = ""; scrollTo(0, 0); document.querySelector(".grid .card").click()`)
+			s.WaitFor(`document.querySelector("#about img")`)
+			require.True(t, browsertest.Eval[bool](s.Browser, `document.querySelector("#about .text").clientHeight > innerHeight / 2`))
+			areClear("#about a:first-of-type", "about")
+			s.run(`document.querySelector("#about a").click()`)
+			s.WaitFor(video + `.currentTime > 0 && !next.hidden`)
+			s.run(video + `.pause(); const signs = ` + video + `.addTextTrack("subtitles"); signs.mode = "showing"; signs.addCue(new VTTCue(0, 60, "A line of subtitles"))`)
+			areClear(".bar button, .bar input, #time, .transport button", "player")
 		})
 	}
 }

@@ -4,7 +4,8 @@ import { hideBrowse, showBrowse } from "./browse.js";
 import { hidePlayer, showPlayer } from "./player.js";
 import { screenHasChanged } from "./taps.js";
 
-const titleToPlay = () => new URLSearchParams(location.hash.slice(1)).get("play");
+const titleIn = ({ hash }) => new URLSearchParams(hash.slice(1)).get("play");
+const titleToPlay = () => titleIn(location);
 
 async function follow() {
   const stopped = hidePlayer();
@@ -19,6 +20,12 @@ async function follow() {
   if (!titleToPlay()) showBrowse();
 }
 
+// The player leaves such a film by going back, or else Back would have a dead step for it.
+function noteOpenedFromList({ oldURL }) {
+  if (titleToPlay() && !titleIn(new URL(oldURL))) history.replaceState({ isOverList: true }, "");
+}
+
+addEventListener("hashchange", noteOpenedFromList);
 addEventListener("hashchange", screenHasChanged);
 addEventListener("hashchange", follow);
 follow();

@@ -110,8 +110,13 @@ function showChoices(fieldset, { tracks, chosen }, choose, noneName) {
   fieldset.querySelector("div").replaceChildren(...options);
 }
 
-// An empty fragment would scroll the list to its top.
-const leave = () => location.replace("#films");
+// An empty fragment would scroll the list to its top. The step that Forward keeps names no film.
+function leave() {
+  if (history.state?.isOverList) {
+    history.replaceState({ isLeft: true }, "", `#left=${Date.now()}`); // It must differ from the list's, or there is no event.
+    history.back();
+  } else if (!history.state?.isLeft) location.replace("#films");
+}
 
 // Gives whether the passenger is still at the same title.
 async function findNext({ sure }) {
@@ -124,11 +129,13 @@ async function findNext({ sure }) {
 }
 
 // The episode that was next at this one's start may have gone since.
-async function goOn(history) {
+async function goOn(inHistory) {
   if (!(await findNext({ sure: true }))) return;
   if (!bookmark.next) return leave();
-  followsIn = history;
+  followsIn = inHistory;
+  const { state } = history;
   location.replace(playLink({ name: bookmark.next }));
+  history.replaceState(state, "");
 }
 
 const clicks = {
