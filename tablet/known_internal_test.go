@@ -6,7 +6,9 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"net/http/httptrace"
+	"net/http/httputil"
 	"net/netip"
+	"net/url"
 	"os"
 	"os/exec"
 	"slices"
@@ -142,6 +144,16 @@ func TestKnownIssueAHorizonEndsALostVersionsViewOnATabletThatMissedPurges(t *tes
 	inVirtualTime(t, func(t *testing.T) {
 		known.Bug(t, playsBehindAHorizon(t, false, false), "the view has ended, though no purge was of its version")
 	})
+}
+
+// The request is, byte for byte, one that the operator's own program sends.
+func TestKnownIssueAProxyThatLeavesNoSignMakesAnAppTheOperator(t *testing.T) {
+	w := newWorld(t)
+	box, err := url.Parse(w.box().address())
+	require.NoError(t, err)
+	proxy := w.webServer((&httputil.ReverseProxy{Rewrite: func(r *httputil.ProxyRequest) { r.SetURL(box) }}).ServeHTTP)
+	status := w.call(http.MethodDelete, proxy+"/seats", "").StatusCode
+	known.Bug(t, status == http.StatusForbidden, "the proxy's caller gets %d for DELETE /seats", status)
 }
 
 func TestKnownIssueOnePassengerCanTakeAllTurns(t *testing.T) {

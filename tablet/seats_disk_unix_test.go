@@ -165,8 +165,8 @@ func TestWhatTheDiskRefusedOfASeatIsTriedAgain(t *testing.T) {
 
 func TestAFailedSaveThatTookEffectIsWrittenOver(t *testing.T) {
 	b := newWorld(t).box()
-	p, write := b.screen(), *b.disk.Load()
-	p.must(http.MethodPut, "/languages", `{"sound": "pt"}`)
+	p, write := b.phone("127.0.0.1"), *b.disk.Load()
+	p.must(http.MethodPut, "/seat", `{}`)
 	b.replaceWrite(func(path string, content []byte, mode fs.FileMode) error {
 		_ = write(path, content, mode)
 		return syscall.EIO

@@ -372,6 +372,40 @@ func TestAFullBoxSaysSo(t *testing.T) {
 	require.Equal(t, http.StatusOK, late.opens(view))
 }
 
+func TestAPlayerThatSkipsWaitsForItsTurnAndIsGivenNothingPastAChunkThatItMissed(t *testing.T) {
+	for wait, status := range map[time.Duration]int{time.Minute: http.StatusOK, 3 * time.Minute: http.StatusServiceUnavailable} {
+		inVirtualTime(t, func(t *testing.T) {
+			w := newWorld(t)
+			w.ladder(4, 4)
+			b := w.box()
+			address := b.address()
+			chunks := []string{address + screensSeat + "/titles/film/published.m3u8"}
+			for strings.HasSuffix(chunks[0], ".m3u8") {
+				chunks = w.call(http.MethodGet, chunks[0], "").follow(t)
+			}
+			b.seats.LetPass(time.Minute)
+			var others []*seat.Seat
+			for n := range seat.MostPlaying { // Each is at an address of its own, so none gives way.
+				other, err := b.seats.Take(rand.Text(), netip.AddrFrom4([4]byte{10, 1, 0, byte(n)}))
+				require.NoError(t, err)
+				b.seats.KeepPlaying(other)
+				others = append(others, other)
+			}
+			time.AfterFunc(time.Minute/2, func() {
+				for _, other := range others {
+					_ = b.seats.Play(other)
+				}
+			})
+			time.AfterFunc(wait, func() { _ = b.seats.Forget(others[0], "") })
+			began := time.Now()
+			require.Equal(t, status, w.call(http.MethodGet, chunks[0], "", asVLC...).StatusCode)
+			require.GreaterOrEqual(t, time.Since(began), time.Minute)
+			time.Sleep(wait)
+			require.Equal(t, status, w.call(http.MethodGet, chunks[1], "", asVLC...).StatusCode)
+		})
+	}
+}
+
 func TestOnePassengerCannotUseUpTheLicences(t *testing.T) {
 	w := newWorld(t)
 	w.film(4, 4)

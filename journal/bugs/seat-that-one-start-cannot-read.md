@@ -1,20 +1,15 @@
-# A seat that one start can't read is forgotten
+# A seat that one start couldn't read was forgotten
 
-Open. A box that can't read a seat's record at its start deletes that seat's files as strays, with its bookmarks.
+**Found by** a review of the code.
 
-## Why it is left
+**How it showed.** A box that couldn't read a seat's record at its start deleted that seat's files. The tablet's own seat lost its age limit so, and unread bookmarks were written over. A view whose file failed for a moment got 410, so the page dropped its report, and one that hung held up all the seat's others.
 
-The record has the hash of the passenger's key. Without it the box can't tell whose the files are, so it can't tell which *Forget me* must delete them. These were thought through, and none was built:
+**Cause.** Every failure of a read counted as a loss. Only the record said whose a seat's files were, so they could not be kept without outlasting *Forget me*. Views were read under the seat's lock.
 
-| option | why not |
-| --- | --- |
-| Spare the files until anybody is forgotten | The passenger takes a new seat meanwhile, and may clear its bookmarks. If that seat is displaced, or is the unread one at the next start, the old one returns with what was cleared |
-| Spare them until anybody takes a seat or is forgotten | It is sound, but in a bus that is within seconds, so it saves nothing |
-| Name the files by the key's hash | Then they can be deleted unread. But a key that leaves and returns would have the same names, and a deletion that a hung disk has put off could take the new seat's files |
-| Wait at the start until the record can be read | One damaged file keeps the whole bus from playing |
+**Fix.** Only a file that is absent or damaged is lost. Any other is read again at the next request, which gets a 503 until then. Views are read outside the lock, and `server/status.go` alone gives statuses.
 
-A seat lasts only two hours beyond its last request, so what is lost is one ride's bookmarks.
+A seat's files are named by a random ID, the time, and the key's hash. To name them by the hash had been turned down, since a key that returns would have the same names. Nobody had thought of using both.
 
-## Test
+**Tests.** `TestASeatThatAStartCannotReadComesBackWhole`, `TestASeatThatCannotBeReadIsStillForgotten`, `TestADamagedSeatFileCostsNoBookmarks`, `TestASeatOfReleaseSixOpensWhole`, `TestAViewThatCannotBeReadForAMomentHasNotEnded` and `TestAViewWhoseFileHangsHoldsUpNoOther`.
 
-`TestKnownIssueASeatThatOneStartCannotReadIsForgotten` in tablet.
+**Cost.** A seat whose record stays unreadable plays nothing until it is forgotten or given a limit. A seat that release 6 saved has no hash in its names, so is still dropped if its record can't be read.

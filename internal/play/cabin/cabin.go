@@ -1,5 +1,6 @@
 // Package cabin keeps a tablet's ports to those who are on board. A port that is open on every interface is open on the
-// modem and the roof radio too, where anybody could take films that no cap counts. journal/seats.md has the reasons.
+// modem and the roof radio too, where anybody could take films that no cap counts.
+// journal/bugs/box-serves-films-out-of-its-modem.md has the reasons.
 package cabin
 
 import (

@@ -20,6 +20,8 @@ const (
 	MostKept = 256
 	// MostPlaying is how many may play at once, which the origin's bounds on a device's counts rely on.
 	MostPlaying = viewing.MostSeats
+	// spareTurns are beyond those, for passengers who come back from a pause, having watched for watchedAfter.
+	spareTurns, watchedAfter = 8, time.Minute
 	// MostIdle is how many of the others keep views in memory. A long film's takes some megabytes.
 	MostIdle = 8
 	// LeftAfter is the silence after which a passenger has left.
@@ -41,6 +43,8 @@ type presence struct {
 	host      string
 	// turnBegan is zero for a seat that has not played, or has had to give way.
 	taken, seen, turnBegan, played time.Time
+	// hasWatched is set by a turn of watchedAfter, and cleared when the seat has to give way.
+	hasWatched bool
 }
 
 func hostOf(address netip.Addr) string { return wire.HostOf(netip.AddrPortFrom(address, 0).String()) }
@@ -90,7 +94,7 @@ func (c crowd) turnFor(now time.Time, asker *Seat) (stops *Seat, may bool) {
 		return nil, true
 	}
 	playing := c.where(func(s *Seat) bool { return s.isPlaying(now) })
-	if len(playing) < MostPlaying {
+	if len(playing) < MostPlaying || asker.hasWatched && len(playing) < MostPlaying+spareTurns {
 		return nil, true
 	}
 	counts := playing.byHost()

@@ -114,3 +114,28 @@ func TestSilenceEndsASeat(t *testing.T) {
 		require.ErrorIs(t, leaves.Bookmarks.Put("", Bookmark{Title: "late"}), ErrLeft)
 	})
 }
+
+func TestWhoeverHasPausedGetsASpareTurnAndStopsNobody(t *testing.T) {
+	onBus(t, func(b *bus) {
+		var paused, flood []*Seat
+		for range spareTurns + 1 {
+			paused = append(paused, b.board("10.0.0.2"))
+		}
+		for range 20 {
+			for _, s := range paused {
+				require.NoError(t, b.Play(s))
+			}
+			time.Sleep(4 * time.Second)
+		}
+		time.Sleep(mostTurn)
+		for n := range MostPlaying {
+			flood = append(flood, b.board("10.0.0.2"))
+			require.NoError(t, b.Play(flood[n]))
+		}
+		require.ErrorIs(t, b.Play(b.board("10.0.0.2")), ErrFull)
+		for _, s := range append(paused[:spareTurns:spareTurns], flood...) {
+			require.NoError(t, b.Play(s))
+		}
+		require.ErrorIs(t, b.Play(paused[spareTurns]), ErrFull)
+	})
+}

@@ -48,6 +48,7 @@ type record struct {
 	Playing bool `cbor:"6,keyasint,omitempty"`
 	// SeenByOrigin is Seen on the origin's clock, or 0 if the box had not heard that.
 	SeenByOrigin int64 `cbor:"7,keyasint,omitempty"`
+	HasWatched   bool  `cbor:"8,keyasint,omitempty"`
 }
 
 // seenWithin is how far the spool's word for when a passenger was last seen may be behind.
@@ -56,7 +57,7 @@ const seenWithin = 10 * time.Minute
 func (r *record) isAsGoodAs(now *record) bool {
 	isNear := func(a, b int64) bool { return max(a-b, b-a) < seenWithin.Milliseconds() }
 	return r != nil && slices.Equal(r.Addresses, now.Addresses) && r.AgeLimit == now.AgeLimit && r.Playing == now.Playing &&
-		isNear(r.Seen, now.Seen) && isNear(r.SeenByOrigin, now.SeenByOrigin)
+		r.HasWatched == now.HasWatched && isNear(r.Seen, now.Seen) && isNear(r.SeenByOrigin, now.SeenByOrigin)
 }
 
 func (all *Seats) recordOf(s *Seat) *record {
@@ -66,7 +67,8 @@ func (all *Seats) recordOf(s *Seat) *record {
 	now := time.Now()
 	silence := now.Sub(s.seen) // The date may have been set since.
 	r := &record{
-		Key: s.key, AgeLimit: s.ChosenAgeLimit(), Addresses: s.addresses, Taken: s.taken.UnixMilli(), Seen: now.Add(-silence).UnixMilli(), Playing: s.isPlaying(now),
+		Key: s.key, AgeLimit: s.ChosenAgeLimit(), Addresses: s.addresses, Taken: s.taken.UnixMilli(), Seen: now.Add(-silence).UnixMilli(),
+		Playing: s.isPlaying(now), HasWatched: s.hasWatched,
 	}
 	switch earlier := s.earlier.Load(); {
 	case s == all.Own:

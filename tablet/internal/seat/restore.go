@@ -158,6 +158,7 @@ func (all *Seats) restorePresence(s *Seat, saved *record) {
 	all.mu.Lock()
 	defer all.mu.Unlock()
 	s.earlier.Store(saved)
+	s.hasWatched = saved.HasWatched
 	if s.key == (title.Hash{}) {
 		s.key, s.taken = saved.Key, time.UnixMilli(saved.Taken)
 		all.lastTaken = time.UnixMilli(max(all.lastTaken.UnixMilli(), saved.Taken))

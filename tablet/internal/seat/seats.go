@@ -191,12 +191,12 @@ func (all *Seats) giveTurn(s *Seat) (lasts time.Duration, err error) {
 		return 0, ErrFull
 	}
 	if stops != nil {
-		stops.turnBegan = time.Time{}
+		stops.turnBegan, stops.hasWatched = time.Time{}, false
 	}
 	if !s.isPlaying(now) {
 		s.turnBegan = now
 	}
-	s.played = now
+	s.played, s.hasWatched = now, s.hasWatched || now.Sub(s.turnBegan) >= watchedAfter
 	return s.turnLasts(), nil
 }
 

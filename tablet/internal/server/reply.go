@@ -133,6 +133,12 @@ func (w *reply) serve(f *hlsFeed, index int32, stop func()) ([]byte, fetch.Part,
 
 // play is the feed's, for the one rung that the body may have.
 func (w *reply) play(ctx context.Context, f *hlsFeed, index int32, p playback.Pace) ([]byte, fetch.Part, error) {
+	if f.view.awaitTurn != nil {
+		err := f.view.awaitTurn(ctx)
+		if err != nil {
+			return nil, fetch.Part{}, err
+		}
+	}
 	if w.asked == nil {
 		w.asked = f.view.Watch().Standpoint(isBrowser(w.request))
 		if isFFmpegsOwn(w.request) {

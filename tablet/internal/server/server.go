@@ -15,6 +15,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
+	"golang.org/x/sync/semaphore"
 
 	"velmora.example/roadside.git/internal/api/licence"
 	"velmora.example/roadside.git/internal/api/originapi"
@@ -82,12 +83,14 @@ type Server struct {
 	translations []passenger.Translation
 	// These are passengers' allowances.
 	addresses, licences, cards *wire.Limiter
+	awaitingTurns              *semaphore.Weighted
 }
 
 // New checks the web origins and the translations.
 func New(cfg Config) (s *Server, err error) {
 	s = &Server{cfg: cfg, ChunkTimeout: ChunkTimeout, FfmpegTimeout: ffmpegTimeout, addresses: wire.NewLimiter(addressRate, addressBurst)}
 	s.licences, s.cards = wire.NewLimiter(licenceRate, licenceBurst), wire.NewLimiter(cardRate, cardBurst)
+	s.awaitingTurns = semaphore.NewWeighted(mostAwaitingTurns)
 	s.origins, err = parseWebOrigins(cfg.AllowOrigins)
 	if err != nil {
 		return nil, err
@@ -139,11 +142,13 @@ func (s *Server) serveView(w http.ResponseWriter, r *http.Request, own *seat.Sea
 		return Refuse(w, err)
 	}
 	defer own.Views.Release(r.PathValue("id"))
-	err = s.cfg.Seats.Play(own)
+	awaitTurn, done, err := s.takeTurn(r, own)
 	if err != nil {
 		return Refuse(w, err)
 	}
+	defer done()
 	view := s.serving(found)
+	view.awaitTurn = awaitTurn
 	name := r.URL.Query().Get(mixedKey)
 	if name != "" {
 		return serveMixed(w, r, view, name)

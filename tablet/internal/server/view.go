@@ -1,6 +1,7 @@
 package server
 
 import (
+	"context"
 	"time"
 
 	"velmora.example/roadside.git/internal/media/mix"
@@ -16,10 +17,12 @@ type hlsView struct {
 	links   Links
 	// chunkTimeout and ffmpegTimeout are the server's.
 	chunkTimeout, ffmpegTimeout time.Duration
+	// awaitTurn is nil if the seat has its turn to play.
+	awaitTurn func(context.Context) error
 }
 
 func (s *Server) serving(view *seat.View) *hlsView {
-	return &hlsView{view, view.Edition(), s.cfg.Links, s.ChunkTimeout, s.FfmpegTimeout}
+	return &hlsView{view, view.Edition(), s.cfg.Links, s.ChunkTimeout, s.FfmpegTimeout, nil}
 }
 
 // An hlsFeed is one of such a view's feeds.
