@@ -109,7 +109,8 @@ func (u Uplinks) interfaces(m machine) []string {
 	if radio == "" {
 		radio = m.wayTo(gateway)
 	}
-	if !m.has(gateway) && (!gateway.IsValid() || m.isOnLink(radio, gateway)) {
+	isBehindRouter := m.wayTo(gateway) == radio && !m.isOnLink(radio, gateway)
+	if !isBehindRouter && (u.WiFi != "" || !m.has(gateway)) {
 		return append(u.modems(m), radio)
 	}
 	return slices.DeleteFunc(u.modems(m), func(name string) bool { return name == u.WiFi })

@@ -58,6 +58,7 @@ func TestOnlyThoseOnBoardAreServed(t *testing.T) {
 		"as it is routed":         {bus, unnamed, onABus},
 		"no origin":               {bus, Uplinks{Gateway: gateway}, onABus},
 		"its radio has gone":      {noRadio, unnamed, map[string]call{"a subscriber": {"::", modem, "10.64.3.3", false}}},
+		"its radio has only IPv6": {machineOf("wwan0", modem+"/16", "wlan0", "fe80::2/64"), named, map[string]call{"another vehicle": {"::", "fe80::2", "fe80::3", false}}},
 		"a router has both links": {routed, Uplinks{Gateway: gateway, WiFi: "eth0", Cellular: "eth0"}, behindRouter},
 		"all on one machine":      {routed, Uplinks{Gateway: "127.0.0.1:7410", Origins: []string{"localhost", lan + ":7400"}}, behindRouter},
 		"a router has the modem": {routedModem, unnamed, map[string]call{
