@@ -82,6 +82,11 @@ groups:
         for: 12h
         labels: {severity: ticket}
         annotations: {summary: "Changes to the catalogue have been held back for 12 hours"}
+      - alert: RoadsideTitlesHeld
+        expr: max by (as, titles) (roadside_fleet_held_titles) > 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations: {summary: "Held as {{ $labels.as }} since a restore, until an operator decides: {{ $labels.titles }}"}
       - alert: RoadsideLateShareHigh
         expr: max(roadside_fleet_late_share) > 0.25
         for: 15m

@@ -34,6 +34,9 @@ The exit status is 1 if a named title can have none. With --all, those are liste
 		}
 		ctx, out := cmd.Context(), cmd.OutOrStdout()
 		dir, err := workFolder(*work)
+		if err == nil && !*list {
+			err = awaitOpen(ctx, client)
+		}
 		if err == nil && *all {
 			names, err = liveTitles(ctx, client)
 		}

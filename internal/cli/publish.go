@@ -147,6 +147,10 @@ func (f *publishFlags) run(cmd *cobra.Command, source string) error {
 		return err
 	}
 
+	if err := awaitOpen(cmd.Context(), client); err != nil {
+		return err
+	}
+
 	var failures []error
 	published, out := 0, cmd.OutOrStdout()
 	publisher := publish.Publisher{

@@ -102,6 +102,9 @@ func printStatus(out io.Writer, s *fullStatus) error {
 	for _, lack := range s.NoLastResort {
 		fmt.Fprintf(w, "\tno last resort for %s, since %s\n", lack.Titles.String(), lack.Cause)
 	}
+	for _, held := range s.HeldTitles {
+		fmt.Fprintf(w, "\tand held as %s since a restore: %s\n", held.As, held.Titles.String())
+	}
 	if s.Held {
 		fmt.Fprintln(w, "\tchanges are held back until `roadside release start`")
 	}

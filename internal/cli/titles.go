@@ -33,10 +33,17 @@ func printTitles(out io.Writer, titles []originapi.Title) error {
 	fmt.Fprintln(table, "TITLE\tSTATE\tVERSION\tCHUNKS\tSIZE\tFORECAST\tPUBLISHED\tFROM\tUNTIL")
 	for _, t := range titles {
 		fmt.Fprintf(table, "%s\t%s\t%d\t%d\t%s\t%.4g\t%s\t%s\t%s\n",
-			t.Name, t.StateAt(time.Now()), t.Version, t.Chunks, humanize.Bytes(uint64(t.Bytes)), t.ForecastInUse(), t.Published.Format(time.RFC3339),
+			t.Name, stateText(t), t.Version, t.Chunks, humanize.Bytes(uint64(t.Bytes)), t.ForecastInUse(), t.Published.Format(time.RFC3339),
 			limitText(t.From), limitText(t.Until))
 	}
 	return table.Flush()
+}
+
+func stateText(t originapi.Title) string {
+	if t.Held != "" {
+		return fmt.Sprintf("%s (held as %s)", t.State, t.Held)
+	}
+	return string(t.StateAt(time.Now()))
 }
 
 func limitText(limit time.Time) string {
@@ -66,7 +73,7 @@ func purgeCommand() *cobra.Command {
 		Use:   "purge [TITLE...]",
 		Short: "Delete withdrawn titles and replaced versions from the origin, for good",
 		Long: "Delete withdrawn titles, and the replaced versions of live ones, from the origin for good. A playback that\n" +
-			"is still on such a version fails. Chunks that another title shares are kept.\n\n" +
+			"is still on such a version fails. Chunks that another title shares are kept, and so is a title that is held.\n\n" +
 			"It takes effect at once. The command ends when every access point that is up has confirmed it, and names the others.\n\n" +
 			"Every purge also deletes what unfinished publishes have uploaded, so one that is running uploads again.",
 	}
@@ -80,24 +87,32 @@ func purgeCommand() *cobra.Command {
 		}
 		var purged strings.Builder
 		err := client.PurgeEach(cmd.Context(), names, *unrecorded, func(name string, entry originapi.Title) {
-			if entry.State == originapi.Live {
+			switch {
+			case entry.Held != "":
+				fmt.Fprintf(&purged, "%s: kept version %d, which is held as %s since a restore: see roadside held\n", name, entry.Version, entry.Held)
+			case entry.State == originapi.Live:
 				fmt.Fprintf(&purged, "%s: kept the live version %d, and purged any that was replaced\n", name, entry.Version)
-			} else {
+			default:
 				fmt.Fprintf(&purged, "%s: purged\n", name)
 			}
 		})
-		if purged.Len() == 0 {
-			return err
-		}
-		unconfirmed, doubt := client.Unconfirmed(cmd.Context())
-		fmt.Fprint(cmd.OutOrStdout(), purged.String())
-		if len(unconfirmed) > 0 {
-			fmt.Fprintf(cmd.OutOrStdout(), "not confirmed by %s, which may serve views that have begun until they hear of it: %s\n",
-				english.Plural(len(unconfirmed), "access point", ""), strings.Join(unconfirmed, ", "))
-		}
-		if wire.Status(doubt) == http.StatusNotFound { // A node of aa21c153 asks for no confirmation.
-			doubt = nil
-		}
-		return errors.Join(err, doubt)
+		return errors.Join(err, confirmPurges(cmd, client, purged.String()))
 	})
+}
+
+// confirmPurges prints the lines of some purges, if there are any, once the access points that are up have them.
+func confirmPurges(cmd *cobra.Command, client *originapi.Client, lines string) error {
+	if lines == "" {
+		return nil
+	}
+	unconfirmed, doubt := client.Unconfirmed(cmd.Context())
+	fmt.Fprint(cmd.OutOrStdout(), lines)
+	if len(unconfirmed) > 0 {
+		fmt.Fprintf(cmd.OutOrStdout(), "not confirmed by %s, which may serve views that have begun until they hear of it: %s\n",
+			english.Plural(len(unconfirmed), "access point", ""), strings.Join(unconfirmed, ", "))
+	}
+	if wire.Status(doubt) == http.StatusNotFound { // A node of aa21c153 asks for no confirmation.
+		doubt = nil
+	}
+	return doubt
 }

@@ -164,6 +164,9 @@ func (a attempt) make(ctx context.Context, send sender) (_ Result, err error) {
 	if err := a.item.Licence.ApplyTo(new(a.entry)); err != nil {
 		return Result{}, sourceError{err}
 	}
+	if a.entry.Held != "" { // Its details may be out of date, so it counts as purged, and only its dates last.
+		a.entry = originapi.Title{Name: a.entry.Name, State: originapi.Unknown, Version: a.entry.Version, Changes: a.entry.Changes, From: a.entry.From, Until: a.entry.Until}
+	}
 	a.current, err = a.manifestOf(ctx, a.entry)
 	if err == nil {
 		a.card, err = a.currentCard(ctx)

@@ -113,6 +113,9 @@ func (s *Status) troubles() (found []Headline) {
 			found = append(found, Headline{"no word from " + node.Name, LevelBad})
 		}
 	}
+	for _, held := range s.HeldTitles {
+		found = append(found, Headline{fmt.Sprintf("held as %s since a restore: %s (see roadside held)", held.As, held.Titles.brief()), LevelWarn})
+	}
 	f := s.Fleet
 	if f.Load.IsLate() {
 		found = append(found, Headline{fmt.Sprintf("%.0f%% of requests are not met in time", 100*f.Load.LateShare), LevelBad})

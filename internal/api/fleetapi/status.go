@@ -5,6 +5,8 @@ import (
 	"slices"
 	"strings"
 	"time"
+
+	"velmora.example/roadside.git/internal/api/originapi"
 )
 
 // Status is the state of the whole system, without the list of access points.
@@ -23,6 +25,8 @@ type Status struct {
 	Unplaced int `json:"unplaced_titles"`
 	// NoLastResort has the titles that need a last resort and have none, by the cause.
 	NoLastResort []Lack `json:"no_last_resort,omitempty"`
+	// HeldTitles has those that what a restore had lost keeps withdrawn, until an operator decides.
+	HeldTitles []HeldTitles `json:"held_titles,omitempty"`
 	// Catalogue changes whenever the set of those titles' versions does.
 	Catalogue string `json:"catalogue"`
 	// Held is true while an operator holds new titles back from planning.
@@ -235,6 +239,12 @@ func (t *Named) String() string {
 		return fmt.Sprintf("%s and %d more", listed, t.Count-len(t.Names))
 	}
 	return listed
+}
+
+// HeldTitles are those of one kind.
+type HeldTitles struct {
+	As     originapi.Held `json:"as"`
+	Titles Named          `json:"titles"`
 }
 
 // Lack is titles that have no last resort for one cause.

@@ -57,6 +57,9 @@ type Title struct {
 	State    State      `json:"state"`
 	Version  uint64     `json:"version"`
 	Manifest title.Hash `json:"manifest,omitzero"`
+	// Held is set for a title that is Withdrawn by what a restore had lost, until an operator decides. Hold has all the reasons.
+	Held Held          `json:"held,omitempty"`
+	Hold withheld.Hold `json:"-" cbor:",omitempty"`
 	// Forecast is the publisher's forecast of the title's popularity, relative to the others'.
 	Forecast float64 `json:"forecast"`
 	// ForecastOverride is what an operator has set in its place, if anything. Only the list of all titles has it.
@@ -97,6 +100,8 @@ type PurgeRequest struct {
 	Change
 	// Unrecorded says that a name which a restored origin has no record of is right, and is no secret.
 	Unrecorded bool `json:"unrecorded,omitempty"`
+	// Held says that the title is held, and is to go all the same. Any other purge passes over its film.
+	Held bool `json:"held,omitempty"`
 }
 
 // Commit makes a draft manifest, whose chunks are uploaded, the current version of its title.

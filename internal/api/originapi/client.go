@@ -317,5 +317,5 @@ func (r Request) quick() bool { return r.Method == http.MethodGet && r.Wait <= 0
 
 // long reports whether a request's work grows with a title or the catalogue, or waits for leases, and so may outlast any wait.
 func (r Request) long() bool {
-	return r.Lengthy || slices.Contains([]string{PathMissing, PathUpload, PathCommit, PathBackup, PathWithdraw, PathPurge, PathClaim, PathRevoke, PathLease}, r.Path)
+	return r.Lengthy || slices.Contains([]string{PathMissing, PathUpload, PathCommit, PathLetBack, PathBackup, PathWithdraw, PathPurge, PathClaim, PathRevoke, PathLease}, r.Path)
 }

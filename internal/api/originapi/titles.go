@@ -71,7 +71,7 @@ func (c *Client) WithdrawEach(ctx context.Context, names []string, done func(nam
 
 // PurgeEach is to Purge what WithdrawEach is to Withdraw. isUnrecorded is as in a PurgeRequest.
 func (c *Client) PurgeEach(ctx context.Context, names []string, isUnrecorded bool, done func(name string, entry Title)) error {
-	return c.changeEach(ctx, PathPurge, names, func(change Change) any { return PurgeRequest{change, isUnrecorded} }, done)
+	return c.changeEach(ctx, PathPurge, names, func(change Change) any { return PurgeRequest{Change: change, Unrecorded: isUnrecorded} }, done)
 }
 
 // changeEach changes a title only over the count of changes that it had before the first was changed, however late

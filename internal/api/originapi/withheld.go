@@ -27,7 +27,7 @@ const (
 const (
 	// PathUnconfirmed answers a GET once the access points that are up have the present list, with the names of the others.
 	PathUnconfirmed = "/v1/withheld/unconfirmed"
-	// PathReopen takes a POST, and answers with what was Awaited.
+	// PathReopen answers a GET with what is Awaited. A POST gives that up, and has the same answer.
 	PathReopen = "/v1/withheld/reopen"
 )
 
@@ -47,6 +47,12 @@ func (c *Client) Unconfirmed(ctx context.Context) (names []string, err error) {
 	request := Request{Method: http.MethodGet, Path: PathUnconfirmed, Wait: slowWait}
 	err = c.each(ctx, request, func(resp *http.Response) error { return wire.JSON.Decode(resp, maxAnswerBytes, &names) })
 	return names, err
+}
+
+// Awaited is zero for an origin that is open.
+func (c *Client) Awaited(ctx context.Context) (awaited Awaited, err error) {
+	err = c.Call(ctx, wire.JSON, http.MethodGet, PathReopen, nil, &awaited)
+	return awaited, err
 }
 
 // Reopen has a restored origin do without the access points that it waits for, and gives those.

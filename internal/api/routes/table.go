@@ -114,9 +114,11 @@ var (
 
 	Withdraw = command[originapi.Change, originapi.Title]("withdrawTitle", originapi.PathWithdraw, "Stop new views of a title")
 	Purge    = command[originapi.PurgeRequest, originapi.Title]("purgeTitle", originapi.PathPurge, "Delete a title's replaced versions, and all of a withdrawn one")
+	LetBack  = command[originapi.LetBack, originapi.LetBackTitle]("letTitleBack", originapi.PathLetBack, "Make the film of a title that is held since a restore live again")
 	Sweep    = command[Nothing, Nothing]("sweep", originapi.PathSweep, "Delete the chunks that no title names")
 
 	Unconfirmed = read[[]string]("listUnconfirmed", originapi.PathUnconfirmed, "Wait until the access points that are up have every purge, and name the others")
+	Awaited     = read[originapi.Awaited]("getAwaited", originapi.PathReopen, "The access points that a restored origin waits for").also(monitor, publisher)
 	Reopen      = command[done, originapi.Awaited]("reopen", originapi.PathReopen, "Open a restored origin without the access points that it waits for")
 
 	Lease    = read[originapi.LeaseState]("getLease", originapi.PathLease, "For how long views may begin without the origin").also(monitor, publisher)

@@ -15,6 +15,9 @@ func (p *publisher) claim(r *http.Request, claim originapi.Claim) (answer origin
 	if title.CheckName(claim.Name) != nil || claim.Holder == "" {
 		return answer, wire.Errorf(http.StatusBadRequest, "a claim needs a title's name and a holder")
 	}
+	if err := p.withheld.checkOpen(); err != nil {
+		return answer, err
+	}
 	before := p.catalogue.Library.Title(claim.Name)
 	if p.isPublishedAs(ctx, before, claim.Stamp) {
 		return originapi.Claimed{Title: before}, nil

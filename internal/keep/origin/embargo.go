@@ -95,7 +95,7 @@ func (a *accessControl) mirrorAllows(who reader, version catalogue.TitleVersion)
 	if who.isTrusted() {
 		return true
 	}
-	if len(version.Tracks) > 0 && a.list.Ends(withheld.Grant{First: version.Tracks[0], Given: withheld.Version{Era: a.catalogue.Era()}}) {
+	if version.IsPurged() || len(version.Tracks) > 0 && a.list.Ends(withheld.Grant{First: version.Tracks[0], Given: withheld.Version{Era: a.catalogue.Era()}}) {
 		return false
 	}
 	present := a.clock.read()

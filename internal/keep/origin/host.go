@@ -104,6 +104,8 @@ type Hooks struct {
 	// AwaitSites may be set by Mount. It returns once every access point that is up has a version of the list of what is
 	// withheld in force, and names those that have not confirmed it.
 	AwaitSites func(context.Context, withheld.Version) (unconfirmed []string, err error)
+	// IsRetired may be set by Mount. It reports, from memory, an access point that is out of service.
+	IsRetired func(name string) bool
 	// Servers is for the mounted part to fill, with the addresses of the nodes that only serve.
 	Servers atomic.Pointer[[]string]
 	// Sent is for the mounted part to empty. It has the bytes of the node's answers to tablets.

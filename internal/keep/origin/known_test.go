@@ -144,24 +144,3 @@ func TestKnownIssueAManifestOnAnAbsentNodeHoldsUpTheCatalogue(t *testing.T) {
 	c.Start(2)
 	c.Await(list)
 }
-
-func TestKnownIssueAFilmThatIsPublishedBeforeTheHandBackOfItsPurgeIsDeleted(t *testing.T) {
-	origintest.InVirtualTime(t, func(t *testing.T) {
-		c, saved := origintest.Start(t, 1, nil), t.TempDir()
-		site := enrolListSite(t, c, "quay")
-		publish(c, "film", 1)
-		save(t, c, saved)
-		publish(c, "film", 2)
-		publish(c, "film", 3)
-		_, err := c.Operator.Purge(t.Context(), "film")
-		require.NoError(t, err)
-		site.meet()
-
-		restoreInPlace(t, c, saved)
-		publish(c, "film", 2)
-		site.meet()
-		entry, err := c.Operator.Title(t.Context(), "film")
-		require.NoError(t, err)
-		known.Bug(t, entry.State == originapi.Live, "the title was acknowledged after the restore, and is now %s", entry.State)
-	})
-}

@@ -190,10 +190,6 @@ func (t returns) inherit(ctx context.Context, votes bool) error {
 	if carried := t.authority.Carried(); carried != nil && carried.Version.Era < ours.Era {
 		lost = append(lost, withhold.EntriesOf(carried)...)
 	}
-	if t.reissuer.hasWork(lost) { // No node's store answers before that node has got past this.
-		t.deferred.Store(new(slices.Clone(lost)))
-		lost = slices.DeleteFunc(lost, func(e withheld.Entry) bool { return e.Kind != withheld.Credential })
-	}
 	err := errors.Join(t.catalogue.Withheld.Merge(ctx, t.authority, t.settings, lost), t.catalogue.Credentials.Reinstate(ctx, t.authority, unordered, true))
 	if err != nil {
 		return err
@@ -205,31 +201,6 @@ func (t returns) inherit(ctx context.Context, votes bool) error {
 	}
 	t.held.Join(ours.Cluster)
 	return t.hold()
-}
-
-// inheritRest merges what inherit has put off. The node lets no view begin meanwhile.
-func (s *startup) inheritRest(ctx context.Context) {
-	for lost := s.withheld.deferred.Load(); lost != nil; {
-		if s.mergeDeferred(ctx, *lost) == nil {
-			s.withheld.deferred.Store(nil)
-			return
-		}
-		if !pause.For(ctx, settleWait) {
-			return
-		}
-	}
-}
-
-// mergeDeferred has a node that only serves hand its list back as a device does, since it can store no heir's manifest.
-func (s *startup) mergeDeferred(ctx context.Context, lost []withheld.Entry) error {
-	if s.borrower == nil {
-		return s.returns().merge(ctx, lost)
-	}
-	err := s.list.HandBack(ctx, s.borrower.voters, withheld.Version{})
-	if err != nil {
-		return err
-	}
-	return s.catalogue.Sync(ctx)
 }
 
 // savesBeforeAnswering is true of a lone node, which has nobody to ask at its next start.

@@ -59,6 +59,7 @@ func newService(n *Node, etcd *clientv3.Client) *service {
 		Mux: s.mux, Guard: &n.guard, Authority: n.config.Authority, Metrics: s.mounted, History: n.config.History, Log: n.config.Log,
 		Dir: n.config.Dir, ServesOnly: n.borrower != nil, Hooks: Hooks{Forecasts: noForecasts{}},
 	}
+	c.Withheld.IsRetired = func(name string) bool { return s.host.IsRetired != nil && s.host.IsRetired(name) }
 	s.addReaders(n, etcd)
 	s.addWriters(n)
 	if n.borrower == nil {
@@ -70,7 +71,6 @@ func newService(n *Node, etcd *clientv3.Client) *service {
 		borrower: n.borrower, catalogue: c, config: &n.config, gates: &n.gates, guard: &n.guard, hasOwnRevocations: &n.hasOwnRevocations,
 		hooks: &s.host.Hooks, list: n.list, listFault: &n.listFault, member: n.member, sideFiles: n.sideFiles, stores: n.stores,
 		withheld: s.withheld, bucketGuard: s.bucketGuard, issuer: s.issuer, ownLayout: n.ownLayout,
-		reissuer: reissuer{catalogue: c, titles: n.titles, manifests: s.manifests},
 	}
 	s.router = s.newRouter(n)
 	s.host.Services = services{
@@ -108,7 +108,7 @@ func (s *service) addWriters(n *Node) {
 	s.publisher = &publisher{
 		catalogue: c, config: config, group: n.group, guard: &n.guard, metrics: n.metrics, outlines: n.outlines, possessions: n.possessions,
 		stores: n.stores, titles: n.titles, uploads: replica.NewIntake(),
-		blobStore: s.blobStore, clock: n.clock, commands: s.commands, manifests: s.manifests,
+		blobStore: s.blobStore, clock: n.clock, commands: s.commands, manifests: s.manifests, withheld: s.withheld,
 	}
 	s.lessor = &lessor{
 		catalogue: c, clock: n.clock, config: config, gates: &n.gates, guard: &n.guard, hooks: hooks,

@@ -61,8 +61,12 @@ func (b *titleBrowser) manifestIn(r *http.Request) ([]byte, error) {
 	if err != nil {
 		return nil, wire.Errorf(http.StatusBadRequest, "%s: %v", originapi.ParameterManifest, err)
 	}
-	if !b.catalogue.Library.HasManifest(hash) {
+	version, exists := b.catalogue.Library.VersionOf(hash)
+	switch {
+	case !exists:
 		return nil, wire.Errorf(http.StatusGone, "no version has the manifest %s", hash)
+	case b.catalogue.Library.Title(version.Name()).Held != "":
+		return nil, wire.Errorf(http.StatusGone, "the title is held since a restore, so no version takes over its details")
 	}
 	return b.readWhole(r, hash)
 }

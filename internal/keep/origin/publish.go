@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"math"
 	"net/http"
-	"slices"
 	"time"
 
 	"velmora.example/roadside.git/internal/api/originapi"
@@ -39,6 +38,7 @@ type publisher struct {
 	clock       *majorityClock
 	commands    *commandRunner
 	manifests   *manifestReader
+	withheld    *Withheld
 }
 
 // serveMissing has the copies read, since the publisher will not send what it is told is here.
@@ -89,7 +89,7 @@ func (p *publisher) commit(r *http.Request, request originapi.Commit) (entry ori
 		return entry, wire.Errorf(http.StatusBadRequest, "a remake can't change a title's dates")
 	}
 	err = p.catalogue.Update(ctx, func() error {
-		edit, err := p.catalogue.Library.Edit(request.Change)
+		edit, err := p.editOnceOpen(request.Change)
 		if err == nil && request.RemakeOf != (title.Hash{}) {
 			err = edit.Remake(request.RemakeOf)
 		}
@@ -134,8 +134,17 @@ func (p *publisher) commit(r *http.Request, request originapi.Commit) (entry ori
 	return entry, err
 }
 
+// editOnceOpen begins a new version. Until a restored origin opens, it can't know what that would undo, or which numbers are free.
+func (p *publisher) editOnceOpen(change originapi.Change) (*catalogue.Edit, error) {
+	err := p.withheld.checkOpen()
+	if err != nil {
+		return nil, err
+	}
+	return p.catalogue.Library.Edit(change)
+}
+
 // nextVersion gives the manifest its version and the entry that manifest. A draft with the content
-// of the current version keeps that version, and so its track IDs and its copies in the city.
+// of the current version keeps that version, and so its track IDs and its copies in the city, unless it is held.
 func (p *publisher) nextVersion(ctx context.Context, edit *catalogue.Edit, manifest *title.Manifest) (title.Object, error) {
 	if edit.State != originapi.Unknown {
 		encoded, err := p.manifests.readPrevious(ctx, edit.Manifest)
@@ -145,29 +154,27 @@ func (p *publisher) nextVersion(ctx context.Context, edit *catalogue.Edit, manif
 		}
 		current, err := title.Decode(encoded)
 		manifest.SetVersion(edit.Version)
-		if err == nil && current.Content() == manifest.Content() {
+		if err == nil && edit.Held == "" && current.Content() == manifest.Content() {
 			return title.Object{Hash: edit.Manifest, Data: encoded}, nil
 		}
-		if encoded, err := manifest.Encode(); err == nil && title.Sum(encoded) == edit.Manifest { // It is the lost one.
+		if encoded, err := manifest.Encode(); err == nil && edit.Held == "" && title.Sum(encoded) == edit.Manifest { // It is the lost one.
 			return title.NewObject(encoded), nil
 		}
 		if err != nil || !manifest.Details.Suits(current.Details.Age) { // No restore is to bring back what may be a lower rating.
 			edit.RecallEarlier()
 		}
-		if former := p.catalogue.Library.Tracks(edit.Title); slices.ContainsFunc(manifest.Film(), func(t title.Track) bool { return slices.Contains(former, t.ID) }) {
-			edit.Inherit(manifest.Details.Age)
-		}
 	}
+	edit.Published = p.clock.Now().UTC().Truncate(time.Second)
+	return p.renumber(edit, manifest)
+}
+
+// renumber gives the manifest the next free version, and the entry that manifest.
+func (p *publisher) renumber(edit *catalogue.Edit, manifest *title.Manifest) (title.Object, error) {
 	// After a restore, a number may be that of a lost version with the same content, whose purge holds for good.
 	for isTaken := true; isTaken; isTaken = len(manifest.Tracks) > 0 && p.catalogue.Library.IsPurged(manifest.Tracks[0].ID) {
 		edit.Version++
 		manifest.SetVersion(edit.Version)
 	}
-	edit.Published = p.clock.Now().UTC().Truncate(time.Second)
-	return setManifest(edit, manifest)
-}
-
-func setManifest(edit *catalogue.Edit, manifest *title.Manifest) (title.Object, error) {
 	encoded, err := manifest.Encode()
 	if err != nil {
 		return title.Object{}, wire.Errorf(http.StatusBadRequest, "%v", err)

@@ -56,6 +56,14 @@ func (m *remover) unconfirmed(r *http.Request) ([]string, error) {
 
 func (m *remover) purge(r *http.Request, request originapi.PurgeRequest) (originapi.Title, error) {
 	return m.edit(r.Context(), request.Change, func(edit *catalogue.Edit) error {
+		if request.Held {
+			if err := edit.GiveUpHeld(); err != nil {
+				return err
+			}
+		}
+		if m.catalogue.Withheld.IsClosed() {
+			edit.HoldIfInDoubt()
+		}
 		for version := uint64(1); version < edit.Purgeable(); version++ {
 			m.config.History.Record(history.Event{Kind: history.Purged, Title: edit.Name, Version: version})
 		}

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
-	"slices"
 
 	"velmora.example/roadside.git/internal/api/originapi"
 	"velmora.example/roadside.git/internal/api/trust"
@@ -24,23 +23,10 @@ var errRolledBack = errors.New("its cluster has been rolled back")
 // returns takes them, and gives devices the parts that they lack.
 type returns struct {
 	*Withheld
-	guard    *wire.Guard
-	gate     *wire.Gate
-	reissuer reissuer
+	guard *wire.Guard
+	gate  *wire.Gate
 	// settings is nil with no mounted part.
 	settings *catalogue.Settings
-}
-
-// merge takes in the entries of earlier eras.
-func (t returns) merge(ctx context.Context, lost []withheld.Entry) error {
-	err := t.reissuer.makeAll(ctx, lost)
-	if err == nil && slices.ContainsFunc(lost, func(e withheld.Entry) bool { return e.Reissue != nil }) {
-		err = t.catalogue.Sync(ctx)
-	}
-	if err != nil { // No revocation waits for a store.
-		return errors.Join(err, t.catalogue.Credentials.Reinstate(ctx, t.authority, lost, false))
-	}
-	return t.catalogue.Withheld.Merge(ctx, t.authority, t.settings, lost)
 }
 
 // inTurn does some work on signatures. A sound access point waits for no tablet, since its look-ups wait for it.
@@ -94,7 +80,7 @@ func (t returns) take(r *http.Request, in originapi.Return) (done struct{}, err 
 			later = append(later, part.Signed)
 		}
 	}
-	err = errors.Join(t.held.Hear(later), t.merge(ctx, lost))
+	err = errors.Join(t.held.Hear(later), t.catalogue.Withheld.Merge(ctx, t.authority, t.settings, lost))
 	if err != nil || in.Completes != ours.Era {
 		return done, err
 	}

@@ -72,7 +72,6 @@ func (n *Node) serve(ctx context.Context, etcd *clientv3.Client) error {
 		if n.config.S3 != nil {
 			group.Go(func() error { return s.bucketGuard.watchBucket(ctx) })
 		}
-		group.Go(func() error { s.startup.inheritRest(s.issuer.asItself(ctx)); return nil })
 		group.Go(func() error { s.withheld.announce(ctx); return nil })
 		group.Go(func() error { return s.withheld.follow(ctx) })
 		group.Go(func() error { s.manifests.keepOutlines(ctx); return nil })

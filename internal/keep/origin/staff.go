@@ -24,6 +24,7 @@ func (s *router) routeStaff() {
 		routes.Unclaim:  wire.Endpoint(wire.JSON, smallBytes, s.publisher.unclaim),
 		routes.Commit:   command(s.commands, commitBytes, s.publisher.commit),
 		routes.Withdraw: command(s.commands, smallBytes, s.remover.withdraw),
+		routes.LetBack:  command(s.commands, smallBytes, s.publisher.letBack),
 		routes.Lease:    wire.Query(wire.JSON, s.lessor.state),
 		routes.SetLease: command(s.commands, smallBytes, s.lessor.setTerm),
 		routes.Purge:    wire.Handler(s.remover.purgeEverywhere),
@@ -41,6 +42,7 @@ func (s *router) routeStaff() {
 			return s.catalogue.Credentials.ForKeys(s.config.Authority), nil
 		}),
 		routes.Unconfirmed: wire.Query(wire.JSON, s.remover.unconfirmed),
+		routes.Awaited:     wire.Query(wire.JSON, func(*http.Request) (originapi.Awaited, error) { return s.withheld.Awaited(), nil }),
 		routes.Reopen:      command(s.commands, smallBytes, s.withheld.reopen),
 		routes.Audit:       wire.Query(wire.JSON, s.audit.actions),
 		routes.Backup:      wire.Query(wire.CBOR, s.backups.backUp),

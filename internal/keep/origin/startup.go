@@ -28,7 +28,6 @@ type startup struct {
 	stores            *stores
 	withheld          *Withheld
 	bucketGuard       *bucketGuard
-	reissuer          reissuer
 	issuer            *credentialIssuer
 	ownLayout         func(era uint32) catalogue.Layout
 }
@@ -115,5 +114,5 @@ func (s *startup) takeOverList(ctx context.Context) error {
 }
 
 func (s *startup) returns() returns {
-	return returns{Withheld: s.withheld, guard: s.guard, gate: s.gates.lists, reissuer: s.reissuer, settings: s.hooks.TabletSettings.stored()}
+	return returns{Withheld: s.withheld, guard: s.guard, gate: s.gates.lists, settings: s.hooks.TabletSettings.stored()}
 }

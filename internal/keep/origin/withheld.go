@@ -4,7 +4,6 @@ import (
 	"context"
 	"net/http"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -26,7 +25,7 @@ const (
 )
 
 var errAwaitingSites = wire.Errorf(http.StatusServiceUnavailable,
-	"the origin has been restored, and opens no title until most access points have told it what was withheld: see roadside status")
+	"the origin has been restored, and opens and takes no title until most access points have told it what was withheld: see roadside status")
 
 // Withheld is the list of what is withheld, as one node gives it out. It signs what its mirror has, and passes on what it has
 // heard beyond that.
@@ -34,8 +33,6 @@ type Withheld struct {
 	authority *trust.Authority
 	catalogue *catalogue.Catalogue
 	held      *withhold.Holder
-	// deferred has the entries of that copy which have yet to be merged, or is nil.
-	deferred atomic.Pointer[[]withheld.Entry]
 
 	runs        answers[signedRun]
 	revocations answers[*trust.RevocationList]
@@ -122,9 +119,12 @@ func (w *Withheld) AgeLimit(group string, age *int, count int64) clientv3.Op {
 	return w.catalogue.Withheld.AgeLimit(group, age, count)
 }
 
-// checkOpen comes before the origin lets a view begin.
+// Held lists the titles that a hand-back has held.
+func (w *Withheld) Held() []originapi.Title { return w.catalogue.Library.Held() }
+
+// checkOpen comes before the origin lets a view begin, or takes a new version.
 func (w *Withheld) checkOpen() error {
-	if w.catalogue.Withheld.IsClosed() || w.deferred.Load() != nil {
+	if w.catalogue.Withheld.IsClosed() {
 		return errAwaitingSites
 	}
 	return nil
@@ -172,9 +172,9 @@ func (w *Withheld) follow(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		_ = w.hold() // The node takes its own signature.
-		if w.catalogue.Withheld.IsClosed() && w.Awaited().Needed == 0 {
-			isSettled = w.catalogue.Withheld.OpenIfDue(ctx) == nil && isSettled
+		_ = w.hold()                         // The node takes its own signature.
+		if w.catalogue.Withheld.IsClosed() { // The mirror does not show that an access point has been retired.
+			isSettled = w.Awaited().Needed == 0 && w.catalogue.Withheld.OpenIfDue(ctx) == nil && isSettled
 		}
 		if isSettled {
 			select {

@@ -36,6 +36,7 @@ func TestABackupOfALostVersionUndoesNoLaterTakedown(t *testing.T) {
 		"withdrawn": originapi.Withdrawn, "purged": originapi.Withdrawn, "back again": originapi.Live, "untouched": originapi.Live, "tidied": originapi.Live,
 	}
 	restoreInPlace(t, c, newer)
+	site.meet()
 	publishSmall(c, 3, "published since", "purged and published since")
 	site.meet()
 	requireStates(t, c, want)
@@ -94,13 +95,13 @@ func TestNoChangeBeforeTheHandBackLiftsALostEmbargoUnasked(t *testing.T) {
 	site.meet()
 
 	restoreInPlace(t, c, saved)
+	withdraw(t, c, "taken down")
+	purge(t, c, "purged")
+	reopen(c)
 	until := new(time.Now().Add(48 * time.Hour))
 	redate(t, c, "film", 1, originapi.Licence{Until: until})
 	publishSmall(c, 1, "withdrawn")
-	withdraw(t, c, "taken down")
-	purge(t, c, "purged")
 	redate(t, c, "released", 1, originapi.Licence{From: new(time.Time), Until: until})
-	reopen(c)
 	redate(t, c, "late", 1, originapi.Licence{Until: until})
 	publishSmall(c, 2, "lost")
 	require.NoError(t, site.CatchUp(t.Context(), site.origin))
@@ -207,9 +208,21 @@ func TestAPurgeHoldsAfterItHasLeftTheList(t *testing.T) {
 	for range 2 { // The second time, the site has only what the first restored origin listed.
 		restoreInPlace(t, c, saved)
 		site.meet()
-		requireStates(t, c, map[string]originapi.State{"purged": originapi.Unknown, "kept": originapi.Live})
+		requireHeld(t, c, heldAs{"purged": originapi.HeldForgotten})
+		require.True(t, site.Ends(purged))
 		require.False(t, site.Ends(kept) || site.Ends(later))
 	}
+
+	// Its last day may have left the list too.
+	entry, err := c.Operator.Title(t.Context(), "purged")
+	require.NoError(t, err)
+	draft, _ := origintest.Draft("purged", 1, 3, 2000)
+	_, err = c.Operator.Commit(t.Context(), draft, 1)
+	require.ErrorContains(t, err, "--until none")
+	_, err = c.Operator.LetBack(t.Context(), originapi.LetBack{Change: originapi.Change{Name: "purged", Changes: entry.Changes}})
+	require.ErrorContains(t, err, "--until none")
+	redate(t, c, "purged", 1, originapi.Licence{Until: new(time.Time)})
+	requireFilm(t, c, site, "purged", 1)
 }
 
 func TestADeviceFromAnotherClusterWithTheSameKeysChangesNothingAtTheOrigin(t *testing.T) {
@@ -271,7 +284,10 @@ func TestARemakeBeforeTheHandBackOpensNothing(t *testing.T) {
 			site.meet()
 
 			restoreInPlace(t, c, saved)
+			reopen(c)
 			remakeAll(t, c)
+			begun, err := tryLookUp(t, c, "purged")
+			require.NoError(t, err)
 			_, err = c.Operator.Purge(t.Context(), "replaced") // It must not pass for the purge that was lost.
 			require.NoError(t, err)
 			if isRestoredAgain {
@@ -279,10 +295,11 @@ func TestARemakeBeforeTheHandBackOpensNothing(t *testing.T) {
 				restoreInPlace(t, c, remade)
 			}
 			site.meet()
-			requireStates(t, c, map[string]originapi.State{
-				"withdrawn": originapi.Withdrawn, "recut": originapi.Withdrawn, "purged": originapi.Unknown, "replaced": originapi.Unknown,
-				"postponed": originapi.NotYetLicensed, "untouched": originapi.Live,
+			requireStates(t, c, map[string]originapi.State{"postponed": originapi.NotYetLicensed, "untouched": originapi.Live})
+			requireHeld(t, c, heldAs{
+				"withdrawn": originapi.HeldTakenDown, "purged": originapi.HeldTakenDown, "recut": originapi.HeldRecalled, "replaced": originapi.HeldReplaced,
 			})
+			require.True(t, site.Ends(begun.Grant(begun.Tracks[0])), "a view of the remake ends with its original's purge")
 		})
 	}
 }
@@ -352,6 +369,7 @@ func TestARestoreLowersNoRating(t *testing.T) {
 	requireStates(t, c, map[string]originapi.State{"raised": originapi.Live})
 
 	restoreInPlace(t, c, saved)
+	reopen(c)
 	entry, err := c.Operator.Title(t.Context(), "remade")
 	require.NoError(t, err)
 	draft, _ := origintest.Draft("remade", 1, 3, 2000) // Its first track is then that of the lost version.

@@ -118,7 +118,6 @@ func TestARestoredOriginOpensNothingUntilMostSitesHaveHandedBackTheirLists(t *te
 		sites[0].meet()
 
 		restoreInPlace(t, c, saved)
-		redate(t, c, "postponed", 1, originapi.Licence{}) // A publisher's nightly run is no word on the dates.
 		_, objects := origintest.Draft("untouched", 1, 3, 2000)
 		tablet := c.Client(c.Authority.Bundle, 0)
 		for _, site := range sites[:2] {
@@ -130,10 +129,11 @@ func TestARestoredOriginOpensNothingUntilMostSitesHaveHandedBackTheirLists(t *te
 			site.meet()
 		}
 		want := map[string]originapi.State{
-			"purged": originapi.Unknown, "withdrawn": originapi.Withdrawn, "postponed": originapi.NotYetLicensed, "ended": originapi.NoLongerLicensed,
+			"purged": originapi.Withdrawn, "withdrawn": originapi.Withdrawn, "postponed": originapi.NotYetLicensed, "ended": originapi.NoLongerLicensed,
 			"recut": originapi.Withdrawn, "back again": originapi.Live, "replaced": originapi.Live, "untouched": originapi.Live,
 		}
 		requireStates(t, c, want)
+		requireHeld(t, c, heldAs{"purged": originapi.HeldTakenDown, "withdrawn": originapi.HeldTakenDown, "recut": originapi.HeldRecalled})
 
 		// The operator's later word stands, whoever brings the earlier one again.
 		publishSmall(c, 1, "withdrawn", "purged")
@@ -164,7 +164,7 @@ func TestWhatASiteBringsAfterItWasGivenUpStillHolds(t *testing.T) {
 		require.NoError(t, err)
 		require.True(t, site.Ends(early.Grant(early.Tracks[0])), "the site goes by what it knows")
 		site.meet()
-		requireStates(t, c, map[string]originapi.State{"film": originapi.Unknown})
+		requireHeld(t, c, heldAs{"film": originapi.HeldRecalled})
 
 		// The number of a lost version would give the same content the same tracks.
 		publishSmall(c, 2, "lost")

@@ -77,8 +77,8 @@ const (
 	StartDate
 	EndDate
 	// Recall and Cull withdraw all that a title has had so far but the version in Ref. Devices only carry them, for a backup
-	// that has another. The origin of a Recall has opened that version itself. That of a Cull has only been restored with
-	// it, so it may have lost a Recall.
+	// that has another. A Recall says that the others must not be shown. A Cull says only that they are out of date, as
+	// after a routine purge, and so hides no Recall that a restore has lost.
 	Recall
 	Cull
 	// Horizon stands for the purges that an era's list no longer has: every version from before Until that is not Kept.
@@ -127,23 +127,11 @@ type Entry struct {
 	// Age is nil for no limit.
 	Age *int          `cbor:"10,keyasint,omitempty"`
 	Ref chunk.TrackID `cbor:"11,keyasint,omitempty"`
-	// Kept is a horizon's versions, in order. Terms have all of their version's tracks here while an earlier version is kept:
-	// a restore may bring back only that one, whose chunks the sites then hold under these.
+	// Kept is a horizon's versions, in order. The Terms of all but a first version have its tracks here: a restore may
+	// bring back only an earlier one, whose chunks the sites then hold under these. The key 13 is not free.
 	Kept []chunk.TrackID `cbor:"12,keyasint,omitempty"`
-	// Reissue is set in the Terms of a version that has tracks of one which is purged, and Kept is then set too.
-	Reissue *Reissue `cbor:"13,keyasint,omitempty"`
 	// Dropped is the revision of the latest purge that a horizon stands for.
 	Dropped int64 `cbor:"14,keyasint,omitempty"`
-}
-
-// A Reissue is what a restored origin needs, beside the tracks' IDs, to make a lost version again from an earlier one with the
-// same film. Otherwise a change of details and a routine purge would have it delete a film that nobody has taken down.
-type Reissue struct {
-	_      struct{} `cbor:",toarray"`
-	Number uint64
-	Era    uint32
-	Dated  int64
-	Age    *int
 }
 
 // Forever is the era up to which a version's purge holds: no restore brings the version back.

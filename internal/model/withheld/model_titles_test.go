@@ -64,7 +64,8 @@ func (w *world) publishAs(t Title, e Edition) {
 	}
 	from, until := date(t.From), date(t.Until)
 	isClosed := withholds(Entry{Withdrawn: t.Withdrawn, From: t.From, Until: t.Until}, w.now) || withholds(Entry{From: from.Unix, Until: until.Unix}, w.now)
-	w.put(t.Published(e, from, until, isClosed, w.stamp()))
+	w.put(t.Published(e, from, until, isClosed && t.Hold == 0, w.stamp()))
+	t.Withdrawn = t.Withdrawn && (t.Hold == 0 || t.Hold.Has(HoldWithdrawn))
 	isWord := t.Withdrawn || len(t.Editions) == 0 || from.Unix != t.From || until.Unix != t.Until
 	if isWord && from.IsGiven {
 		w.say(StartDate, t.ID, Entry{From: from.Unix})
@@ -102,6 +103,8 @@ func (w *world) changeTerms() {
 	case w.random.IntN(4) == 0:
 		w.put(t.Withdrew(w.stamp()))
 		w.say(Withdrawal, t.ID, Entry{Withdrawn: true})
+	case t.Hold != 0: // It is let back.
+		w.publishAs(t, Edition{First: chunk.TrackID(w.random.Uint64()), Era: w.version.Era, Dated: w.move + 1})
 	default:
 		w.publishAs(t, current)
 	}
@@ -121,15 +124,15 @@ func (w *world) purge() {
 
 // forgetPurges lets a horizon stand for all but the latest.
 func (w *world) forgetPurges() {
-	until, kept := w.move-10, []chunk.TrackID{}
+	until, kept, isListed := w.move-10, []chunk.TrackID{}, map[chunk.TrackID]bool{}
 	for _, t := range w.titles {
 		for _, e := range t.Editions {
-			kept = append(kept, e.First)
+			kept, isListed[e.First] = append(kept, e.First), e.IsPurged
 		}
 	}
 	dropped := w.entries[HorizonOf(w.version, 0, 0, nil).Key].Dropped
 	for track, at := range w.purgedAt {
-		if at <= until {
+		if at <= until && !isListed[track] {
 			dropped = max(dropped, w.entries[Key{Kind: Purge, Track: track}].Revision)
 			delete(w.purgedAt, track)
 			delete(w.entries, Key{Kind: Purge, Track: track})
@@ -165,11 +168,14 @@ func (w *world) merge(parts []*Part) {
 			}
 		}
 		for _, id := range slices.Sorted(maps.Keys(titles)) {
-			if merged := titles[id].Merged(lost, w.stamp()).Bereft(lost, horizons); !reflect.DeepEqual(merged, w.titles[id]) {
+			if merged := titles[id].Merged(lost).Bereft(lost, horizons); !reflect.DeepEqual(merged, w.titles[id]) {
 				had := w.titles[id].Editions
+				require.Len(w.t, merged.Film(), len(w.titles[id].Film()), "a hand-back has deleted a current film")
+				require.False(w.t, merged.Withdrawn && !w.titles[id].Withdrawn && len(had) > 0 && merged.Hold == 0, "a hand-back has withdrawn a title, and not held it")
 				w.put(merged)
-				for _, e := range had[:len(had)-len(merged.Editions)] {
-					if w.words[Key{Kind: Purge, Track: w.sources[e.First].First}].move != 0 {
+				for i, e := range had {
+					isGone := i < len(had)-len(merged.Editions) || merged.Editions[i-len(had)+len(merged.Editions)].IsPurged
+					if isGone && w.words[Key{Kind: Purge, Track: w.sources[e.First].First}].move != 0 {
 						w.say(Purge, e.First, Entry{})
 					}
 				}

@@ -23,6 +23,8 @@ type Title struct {
 	// Withdrawn, From and Until are as in an Entry.
 	Withdrawn   bool
 	From, Until int64
+	// Hold is set while a hand-back keeps it withdrawn.
+	Hold Hold
 	Stamps
 	// Editions are the versions that are kept, the current one last. A title that is purged, or lost, has none.
 	Editions []Edition
@@ -41,9 +43,8 @@ type Edition struct {
 	// IsRemake is set if it was made from the one before it, as by adding a last resort. Nobody has asked for that film
 	// again, so the two are kept, withdrawn and purged as one.
 	IsRemake bool
-	// IsReissue is set if it has a track of the one before it, as after a change of details. Age is then its rating.
-	IsReissue bool
-	Age       *int
+	// IsPurged is set if a purge of it was handed back while it was current. It never plays again, but its bytes are kept.
+	IsPurged bool
 }
 
 // Ref stands for the version in a Word. Its first track would not do: after a restore, another version may get that number
@@ -96,14 +97,15 @@ func (t Title) original() (e Edition) {
 
 // Entries gives those that list the title.
 func (t Title) Entries() (entries []Entry) {
-	for i, e := range t.Editions {
-		entries = append(entries, Entry{Key: Key{Kind: Terms, Track: e.First}, Since: t.Recall.Since, Ref: t.ID, Withdrawn: t.Withdrawn || e.Recalled})
-		if i > 0 || e.IsReissue {
-			entries[i].Kept = e.Tracks
+	for _, e := range t.Editions {
+		entry := Entry{Key: Key{Kind: Terms, Track: e.First}, Since: t.Recall.Since, Ref: t.ID, Withdrawn: t.Withdrawn || e.Recalled}
+		switch {
+		case e.IsPurged:
+			entry = Purged(e.First, Forever)
+		case e.Number > 1:
+			entry.Kept = e.Tracks
 		}
-		if i == 0 && e.IsReissue {
-			entries[i].Reissue = &Reissue{Number: e.Number, Era: e.Era, Dated: e.Dated, Age: e.Age}
-		}
+		entries = append(entries, entry)
 	}
 	add := func(kind Kind, word Word, e Entry) {
 		if word.Since != (Stamp{}) {
@@ -111,7 +113,7 @@ func (t Title) Entries() (entries []Entry) {
 			entries = append(entries, e)
 		}
 	}
-	add(Withdrawal, t.Withdrawal, Entry{Withdrawn: t.Withdrawn})
+	add(Withdrawal, t.Withdrawal, Entry{Withdrawn: t.isTakenDown()})
 	add(StartDate, t.Start, Entry{From: t.From})
 	add(EndDate, t.End, Entry{Until: t.Until})
 	add(Recall, t.Recall, Entry{})
@@ -120,8 +122,11 @@ func (t Title) Entries() (entries []Entry) {
 }
 
 // Published makes a version current, which it may be already. The caller says whether the title is closed, before or
-// after. A publish that changes no term, such as a nightly run on a restored origin, is no word on any.
+// after. A publish that changes no term, such as a nightly run on a restored origin, is no word on any. Nor is
+// the end of a hold, so that what devices have yet to hand back still counts. A held title's next version must be a new one.
 func (t Title) Published(next Edition, from, until Date, isClosed bool, now Stamp) Title {
+	wasHeld := t.Hold != 0
+	t.Withdrawn, t.Hold = t.isTakenDown(), 0
 	isWord := t.Withdrawn || len(t.Editions) == 0 || from.Unix != t.From || until.Unix != t.Until
 	if isWord && from.IsGiven || from.Unix != t.From {
 		t.From, t.Start.Since = from.Unix, now
@@ -139,6 +144,9 @@ func (t Title) Published(next Edition, from, until Date, isClosed bool, now Stam
 	if t.Withdrawn {
 		t.Withdrawn, t.Withdrawal = false, Word{Since: now}
 	}
+	if wasHeld {
+		t = t.closingEarlier()
+	}
 	return t
 }
 
@@ -149,12 +157,17 @@ func (t Title) Remade(next Edition) Title {
 	return t
 }
 
-// recalling closes every version but the current one, whether or not this catalogue has it.
-func (t Title) recalling(now Stamp) Title {
+func (t Title) closingEarlier() Title {
 	t.Editions = slices.Clone(t.Editions)
 	for i := range len(t.Editions) - 1 {
 		t.Editions[i].Recalled = true
 	}
+	return t
+}
+
+// recalling closes every version but the current one, whether or not this catalogue has it.
+func (t Title) recalling(now Stamp) Title {
+	t = t.closingEarlier()
 	if word := (Word{Since: now, Ref: t.original().Ref()}); t.Withdrawn || t.original().Era == now.Era {
 		t.Recall = word
 	} else {
@@ -163,100 +176,29 @@ func (t Title) recalling(now Stamp) Title {
 	return t
 }
 
-// Withdrew withdraws the title.
+// Withdrew withdraws the title. One that is held stays so, but a purge then takes it.
 func (t Title) Withdrew(now Stamp) Title {
 	t.Withdrawn, t.Withdrawal = true, Word{Since: now, Ref: t.original().Ref()}
+	if t.Hold != 0 {
+		t.Hold |= HoldWithdrawn
+	}
 	return t
 }
 
-// Purged keeps only a current Film that is not withdrawn. The versions that a restore has lost can't be listed as
-// purged, so they are recalled.
+// isTakenDown reports whether the last word on the title's withdrawal has withdrawn it.
+func (t Title) isTakenDown() bool { return t.Withdrawn && (t.Hold == 0 || t.Hold.Has(HoldWithdrawn)) }
+
+// Purged keeps only the current Film, and not that if an operator has withdrawn it. For a held title, that must have been
+// since the restore. The versions that a restore has lost can't be listed as purged, so they are culled.
 func (t Title) Purged(isRestored bool, now Stamp) Title {
-	if t.Withdrawn || len(t.Editions) == 0 {
+	if len(t.Editions) == 0 || t.isTakenDown() && (t.Hold == 0 || t.Withdrawal.Since.Era == now.Era) {
 		t = t.Withdrew(now)
-		t.Editions = nil
+		t.Editions, t.Hold = nil, 0
 		return t
 	}
 	t.Editions = t.Film()
 	if isRestored {
-		t = t.recalling(now)
-	}
-	return t
-}
-
-// Lost has the latest entry for each key, of those that devices have handed back.
-type Lost map[Key]Entry
-
-// LatestOf takes entries in any order.
-func LatestOf(entries []Entry) Lost {
-	lost := Lost{}
-	for _, e := range entries {
-		if other, isListed := lost[e.Key]; !isListed || other.Since.Less(e.Since) {
-			lost[e.Key] = e
-		}
-	}
-	return lost
-}
-
-// Merged takes in the words that a restored origin has lost. It opens nothing, since the change that opened the
-// title may have come with a new version, which is lost too.
-func (t Title) Merged(lost Lost, now Stamp) Title {
-	current, hasHadLaterWord := t.original(), t.Withdrawal.Since.Era == now.Era
-	word := func(kind Kind, ours *Word) (e Entry, isNews bool) {
-		e = lost[Key{Kind: kind, Track: t.ID}]
-		if isNews = ours.Since.Less(e.Since); isNews {
-			*ours = Word{Since: e.Since, Ref: e.Ref}
-		}
-		return e, isNews
-	}
-	if e, isNews := word(StartDate, &t.Start); isNews {
-		t.From = max(t.From, e.From)
-	}
-	if e, isNews := word(EndDate, &t.End); isNews && e.Until != 0 && (t.Until == 0 || e.Until < t.Until) {
-		t.Until = e.Until
-	}
-	recall := func(ours *Word, e Entry) {
-		if ours.Since.Less(e.Since) {
-			*ours = Word{Since: e.Since, Ref: e.Ref}
-			isRecalled := current.First != 0 && current.Ref() != e.Ref && current.Era <= e.Since.Era
-			t.Withdrawn = t.Withdrawn || isRecalled && !hasHadLaterWord
-		}
-	}
-	recall(&t.Recall, lost[Key{Kind: Recall, Track: t.ID}])
-	recall(&t.Cull, lost[Key{Kind: Cull, Track: t.ID}])
-	for _, e := range t.Editions { // A version's entry has the stamp of its title's recall, and may come without that.
-		terms := lost[Key{Kind: Terms, Track: e.First}]
-		if terms.Ref = e.Ref(); terms.Withdrawn {
-			terms.Ref = 0
-		}
-		recall(&t.Recall, terms)
-	}
-	if e, isNews := word(Withdrawal, &t.Withdrawal); isNews && e.Withdrawn {
-		if current.Era == now.Era && current.Ref() != e.Ref { // Its publish would have lifted the withdrawal.
-			return t.recalling(now)
-		}
-		t.Withdrawn = true
-	}
-	return t
-}
-
-// Bereft drops the versions that an origin had purged before a restore, by their own entries or by some horizons. A
-// horizon of a later era than a version's may lack it for having lost it, so that only withdraws it.
-func (t Title) Bereft(lost Lost, horizons []Entry) Title {
-	editions, isPurged, isGone := t.Editions, false, false
-	for i, e := range editions {
-		_, isListed := lost[Key{Kind: Purge, Track: e.First}]
-		isGone, isPurged = isGone && e.IsRemake, isPurged && e.IsRemake || isListed
-		for _, h := range horizons {
-			if e.Era <= h.Since.Era && h.lacks(e.First, e.Dated) {
-				isGone, isPurged = true, isPurged || e.Era == h.Since.Era
-			}
-		}
-		isGone = isGone || isPurged
-		t.Withdrawn = t.Withdrawn || isGone && i == len(editions)-1
-		if isPurged {
-			t.Editions = editions[i+1:]
-		}
+		t.Cull = Word{Since: now, Ref: t.original().Ref()}
 	}
 	return t
 }

@@ -36,6 +36,26 @@ func awaitedProblem(awaited originapi.Awaited) string {
 	for _, name := range awaited.Sites {
 		sites.Add(name)
 	}
-	return fmt.Sprintf("restored, so no view can begin until %d more of these access points have told what was withheld since the backup: %s. "+
+	return fmt.Sprintf("restored, so no view can begin and nothing be published until %d more of these access points have told what was withheld since the backup: %s. "+
 		"To do without them, run roadside reopen", awaited.Needed, sites.String())
+}
+
+// heldTitles sorts them by their kind. It counts those whose names are secret, and leaves the names out.
+func heldTitles(titles []originapi.Title, isSecret func(originapi.Title) bool) (all []fleetapi.HeldTitles) {
+	for _, kind := range originapi.HeldKinds {
+		held := fleetapi.HeldTitles{As: kind}
+		for _, t := range titles {
+			switch {
+			case t.Held != kind:
+			case isSecret(t):
+				held.Titles.Count++
+			default:
+				held.Titles.Add(t.Name)
+			}
+		}
+		if held.Titles.Count > 0 {
+			all = append(all, held)
+		}
+	}
+	return all
 }

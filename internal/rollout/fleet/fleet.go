@@ -108,6 +108,7 @@ func (c Config) Mount(ctx context.Context, host *origin.Host) (func(context.Cont
 	host.Stock, host.TabletSettings = n.stock, settingsForViews(host)
 	n.route()
 	host.FromCity, host.AwaitSites = n.fromCity, n.awaitSites
+	host.IsRetired = func(name string) bool { return n.mirror.records().roster.named(name).Retired }
 	host.BeforeBackup, host.Forecasts = n.saveForBackup, &forecasts{node: n}
 	if err := host.Metrics.Register(n); err != nil {
 		return nil, err

@@ -6,6 +6,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"velmora.example/roadside.git/internal/api/fleetapi"
+	"velmora.example/roadside.git/internal/api/originapi"
 )
 
 const metricPrefix = "roadside_fleet_"
@@ -99,6 +100,14 @@ func (g gauges) status(s fleetapi.Status) {
 	g.set("tablets", "Tablets in range of an access point.", float64(s.Fleet.Load.Tablets))
 	g.set("unplaced_titles", "Live titles that the active placement lacks.", float64(s.Unplaced))
 	g.set("held", "1 while changes to the catalogue are held back.", flag(s.Held))
+	byKind := prometheus.NewDesc(metricPrefix+"held_titles", "Titles that are held since a restore, with the first few names.", []string{"as", "titles"}, nil)
+	held := map[originapi.Held]fleetapi.Named{}
+	for _, some := range s.HeldTitles {
+		held[some.As] = some.Titles
+	}
+	for _, kind := range originapi.HeldKinds {
+		g <- prometheus.MustNewConstMetric(byKind, prometheus.GaugeValue, float64(held[kind].Count), string(kind), new(held[kind]).String())
+	}
 	g.set("problem", "1 while the status shows a problem.", flag(s.Problem != ""))
 
 	g.passengers(&s.Passengers)

@@ -83,6 +83,7 @@ func heldTo(t *testing.T, document *openapi3.T, succeeded *sync.Map) func(http.R
 func TestTheOriginKeepsToItsOpenAPIDescription(t *testing.T) {
 	t.Parallel()
 	r, ctx := newTown(t, 1, fleet.Config{}), t.Context()
+	r.publishHeld()
 	draft, objects := origintest.Draft("sequel", 50, chunks, chunkBytes)
 	card := title.NewObject(title.Card{Synopsis: "More"}.Encode())
 	draft.Tracks = append(draft.Tracks, title.Track{Playlist: title.CardTrack, Chunks: []title.Chunk{{Hash: card.Hash, Size: int32(len(card.Data)), Micros: 1}}})

@@ -28,9 +28,11 @@ import (
 	"velmora.example/roadside.git/internal/api/originapi"
 	"velmora.example/roadside.git/internal/api/trust"
 	"velmora.example/roadside.git/internal/api/wire"
+	"velmora.example/roadside.git/internal/api/withhold"
 	"velmora.example/roadside.git/internal/keep/origin"
 	"velmora.example/roadside.git/internal/keep/origin/origintest"
 	"velmora.example/roadside.git/internal/media/title"
+	"velmora.example/roadside.git/internal/model/withheld"
 	"velmora.example/roadside.git/internal/rollout/fleet"
 	"velmora.example/roadside.git/internal/scenario"
 	"velmora.example/roadside.git/internal/scenario/citygen"
@@ -80,7 +82,7 @@ func operatorRoutes(city *scenario.City) []route {
 		get(originapi.PathHolders, "", false), get(originapi.PathBackup, "", false), get(originapi.PathMark, "", false),
 		get(originapi.PathLost, "", false), get(originapi.PathRevoked, "", false), get(fleetapi.PathEvents, "", true),
 		get(originapi.PathManifest, "", false), get(originapi.PathCard, "", false), get(originapi.PathLease, "", false), get(fleetapi.PathDevices, "", true), get(fleetapi.PathSettings, "", true),
-		get(originapi.PathUnconfirmed, "", false),
+		get(originapi.PathUnconfirmed, "", false), get(originapi.PathReopen, "", false),
 		get(fleetapi.PathIncidents, "", true), get(fleetapi.PathOutages, "", true), get(fleetapi.PathSiteHistory, "", true),
 		get(fleetapi.PathLineHistory, "", true), get(fleetapi.PathVehicleHistory, "", true), get(fleetapi.PathCellularMonths, "", true),
 		post(originapi.PathMissing, []title.Hash{objects[0].Hash}), post(originapi.PathClaim, claim), post(originapi.PathUnclaim, claim),
@@ -112,6 +114,9 @@ func operatorRoutes(city *scenario.City) []route {
 		}},
 		{"POST " + originapi.PathWithdraw, true, false, func(ctx context.Context, c client) (any, error) { return c.Withdraw(ctx, "short") }},
 		{"POST " + originapi.PathPurge, true, false, func(ctx context.Context, c client) (any, error) { return c.Purge(ctx, "short") }},
+		{"POST " + originapi.PathLetBack, true, false, func(ctx context.Context, c client) (any, error) {
+			return c.LetBack(ctx, originapi.LetBack{Change: originapi.Change{Name: "held", Changes: 2}})
+		}},
 		{"POST " + originapi.PathSweep, true, false, func(ctx context.Context, c client) (any, error) { return nil, c.Sweep(ctx) }},
 		command(originapi.PathReopen, struct{}{}, false),
 		command(originapi.PathVouch, struct{}{}, false),
@@ -119,6 +124,18 @@ func operatorRoutes(city *scenario.City) []route {
 		command(originapi.PathTokens, originapi.TokenRequest{Role: trust.RoleTablet, Names: []string{"bus"}, Replace: true}, false),
 		command(originapi.PathRevoke, originapi.Subject{Role: trust.RoleTablet, Name: "bus"}, false),
 	}
+}
+
+// publishHeld gives operatorRoutes its title that is held. The purge is of an era before the first, which spares a restore.
+func (r *rig) publishHeld() {
+	r.publish("held", 51)
+	answer, err := r.Client(r.Authority.Bundle).Lookup(r.t.Context(), "held", "nonce")
+	require.NoError(r.t, err)
+	found, err := originapi.OpenLookup(r.Authority.Bundle, answer, "held", "nonce")
+	require.NoError(r.t, err)
+	purge := []withheld.Entry{withheld.Purged(found.Tracks[0], withheld.Forever)}
+	parts := withhold.Sign(r.Authority, 0, withheld.Version{Cluster: found.List.Cluster}, purge)
+	require.NoError(r.t, r.Operator.Return(r.t.Context(), originapi.Return{Parts: parts}))
 }
 
 func townPlan(t *testing.T) *scenario.City {
@@ -229,6 +246,7 @@ func (r *rig) state() string {
 func TestEveryCommandTakesEffectOnce(t *testing.T) {
 	t.Parallel()
 	r, ctx := newTown(t, 3, fleet.Config{}), t.Context()
+	r.publishHeld()
 	r.publish("sequel", 50)
 	r.settle()
 	var link lossyLink

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"velmora.example/roadside.git/internal/api/fleetapi"
+	"velmora.example/roadside.git/internal/api/originapi"
 	"velmora.example/roadside.git/internal/api/wire"
 	"velmora.example/roadside.git/internal/keep/origin"
 	"velmora.example/roadside.git/internal/media/chunk"
@@ -48,6 +49,7 @@ func (s *surveyor) describe(namesEmbargoed bool) (fleetapi.Status, error) {
 	status.Trial = s.node.host.Authority.Bundle.IsTrial()
 	status.HistoryProblem = s.node.book.Problem()
 	status.NoLastResort = v.catalogue.lacks.describe(secret)
+	status.HeldTitles = heldTitles(s.node.host.Withheld().Held(), func(t originapi.Title) bool { return !namesEmbargoed && t.IsUnderEmbargoAt(s.node.earliestNow()) })
 	status.Events = v.calendar.from(status.Time).summary(v)
 	status.Cellular.Month = s.term.billing.describe()
 	status.Passengers.Overclaims = s.term.passengers.overclaims.list(now())

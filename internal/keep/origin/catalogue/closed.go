@@ -11,18 +11,26 @@ import (
 	"velmora.example/roadside.git/internal/api/trust"
 )
 
-// A restored origin may have lost any entry of the list. So it is closed, and lets no view begin, until most of its access
-// points have handed back what they know, or an operator gives the rest up.
+// A restored origin may have lost any entry of the list. So it is closed, and lets no view begin and nothing be published, until
+// most of its access points in service have handed back what they know, or an operator gives the rest up.
 
-const closedKind, closedName = "closed", "era"
+const closedKind, closedName, guardName = "closed", "era", "guard"
 
-func closeEra(era uint32) clientv3.Op { return newTable[uint32](closedKind, nil).put(closedName, era) }
+// closeEra also writes a record for good that stops a node of 4616f6b5, which would delete what this release holds.
+func closeEra(era uint32) []clientv3.Op {
+	closed := newTable[uint32](closedKind, nil)
+	guard := closed.prefix + guardName
+	return []clientv3.Op{clientv3.OpPut(guard, encodeAs(heldFormat, guard, era)), closed.put(closedName, era)}
+}
 
-// Closed gives the records with the one that has a cluster which is founded on them begin closed.
+// Closed gives the records with those that have a cluster which is founded on them begin closed.
 func Closed(records []originapi.Record, era uint32) []originapi.Record {
-	op := closeEra(era)
-	records = slices.DeleteFunc(slices.Clone(records), func(r originapi.Record) bool { return string(r.Key) == string(op.KeyBytes()) })
-	return append(records, originapi.Record{Key: op.KeyBytes(), Value: op.ValueBytes()})
+	records = slices.Clone(records)
+	for _, op := range closeEra(era) {
+		records = slices.DeleteFunc(records, func(r originapi.Record) bool { return string(r.Key) == string(op.KeyBytes()) })
+		records = append(records, originapi.Record{Key: op.KeyBytes(), Value: op.ValueBytes()})
+	}
+	return records
 }
 
 // IsClosed goes by the mirror.
@@ -47,7 +55,7 @@ func (w *Withheld) Awaited() (awaited originapi.Awaited) {
 	era, sites := w.mirror.now().Era, 0
 	for subject, row := range w.credentials.holders.rows {
 		// One that has enrolled since the restore has come with an empty folder, for all that is known.
-		if row.value.Role != trust.RoleAP || w.credentials.since.rows[subject].value.Era == era || w.credentials.isShut(subject) {
+		if row.value.Role != trust.RoleAP || w.credentials.since.rows[subject].value.Era == era || w.credentials.isShut(subject) || w.IsRetired(row.value.Name) {
 			continue
 		}
 		sites++

@@ -1,26 +1,23 @@
 package catalogue
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"maps"
 	"path"
 	"slices"
 	"strings"
-	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"velmora.example/roadside.git/internal/api/originapi"
 	"velmora.example/roadside.git/internal/api/trust"
-	"velmora.example/roadside.git/internal/api/wire"
 	"velmora.example/roadside.git/internal/media/chunk"
 	"velmora.example/roadside.git/internal/model/withheld"
 )
 
 const (
-	// mergeWait is how long a device waits for another's merge, which mostly brings the same.
-	mergeWait = 5 * time.Second
 	// tracksAtOnce keeps the purges of one revision to a part of some 50 kB.
 	tracksAtOnce = 2000
 	ageLimitName = "limit"
@@ -36,7 +33,7 @@ type Settings struct {
 }
 
 // Merge takes in the entries of an earlier era, as far as the backup lacked them. They may come in any order, and any number
-// of times. It returns once the mirror's list covers them all. Settings may be nil.
+// of times. It returns once the mirror's list covers them all, and touches no store. Settings may be nil.
 func (w *Withheld) Merge(ctx context.Context, authority *trust.Authority, settings *Settings, entries []withheld.Entry) error {
 	if len(entries) == 0 {
 		return nil
@@ -44,90 +41,110 @@ func (w *Withheld) Merge(ctx context.Context, authority *trust.Authority, settin
 	select {
 	case w.merging <- struct{}{}:
 		defer func() { <-w.merging }()
-	case <-time.After(mergeWait):
-		return wire.ErrOverloaded
 	case <-ctx.Done():
 		return ctx.Err()
+	}
+	err := w.credentials.Reinstate(ctx, authority, entries, false)
+	if err != nil {
+		return err
+	}
+	entries = w.unmerged(entries)
+	if len(entries) == 0 {
+		return nil
 	}
 	latest := withheld.LatestOf(entries)
 	entries = slices.Collect(maps.Values(latest))
 	// Titles come first, since devices stop handing back what the list has. They come again for one that was published meanwhile.
 	for _, step := range []func() error{
-		func() error { return w.credentials.Reinstate(ctx, authority, entries, false) },
 		func() error { return w.mergeTitles(ctx, latest) },
 		func() error { return w.keepPurges(ctx, entries) },
 		func() error { return w.carry(ctx, latest) },
+		func() error { return w.mirror.Sync(ctx) },
 		func() error { return w.mergeTitles(ctx, latest) },
 		func() error { return w.mergeAgeLimits(ctx, settings, entries) },
+		func() error { return w.mirror.Sync(ctx) },
 	} {
 		err := step()
-		if err == nil {
-			err = w.mirror.Sync(ctx)
-		}
 		if err != nil {
 			return err
+		}
+	}
+	for _, e := range entries {
+		if e.Kind != withheld.AgeLimit || settings != nil {
+			w.merged[e.Key] = e.Since
 		}
 	}
 	return nil
 }
 
-// Succession begins the making of a lost version from an earlier one, within an Update. The entry has a Reissue. It gives nil
-// unless the title's current version is earlier than that one. A publish since the restore may have taken a purged number,
-// so it is saved too, but not a remake, which is purged with its original.
-func (c *Library) Succession(lost withheld.Entry) *Edit {
-	c.mirror.mu.RLock()
-	name, exists := c.byID[lost.Ref]
-	isSettled := !exists || c.speaksFor(lost.Track)
-	c.mirror.mu.RUnlock()
-	if isSettled {
-		return nil
+// unmerged leaves out credentials, and what this node has merged while the origin is closed. Later, a publish may give an entry
+// something new to speak of.
+func (w *Withheld) unmerged(entries []withheld.Entry) (left []withheld.Entry) {
+	w.mirror.mu.RLock()
+	defer w.mirror.mu.RUnlock()
+	if !w.isClosed() {
+		w.merged = map[withheld.Key]withheld.Stamp{}
 	}
-	e := c.editOf(name)
-	if e.State == originapi.Unknown || e.Version >= lost.Reissue.Number || e.IsOfThisEra() && e.before().row.IsRemake {
-		return nil
+	for _, e := range entries {
+		since, isMerged := w.merged[e.Key]
+		isUnlisted := e.Kind == withheld.Purge && w.library.purgedThrough[e.Track] < e.Since.Era
+		if e.Kind != withheld.Credential && (!isMerged || since.Less(e.Since) || isUnlisted) {
+			left = append(left, e)
+		}
 	}
-	return e
+	return left
 }
 
-// IsOfThisEra reports whether the entry's version was published since the last restore.
-func (e *Edit) IsOfThisEra() bool { return e.before().row.Era == e.catalogue.mirror.Era() }
-
-// Succeed commits the entry's version as a lost one. That is no word on any term, so all that is handed back holds for it as
-// it would have. The caller must have found its manifest on a majority of nodes since it raised the fence.
-func (e *Edit) Succeed(ctx context.Context, fence Fence, reissue withheld.Reissue, tracks []chunk.TrackID) error {
-	e.catalogue.mirror.mu.RLock()
-	former := e.catalogue.titleVersion(e.Name, e.former)
-	e.catalogue.mirror.mu.RUnlock()
-	if former.row.Era == e.catalogue.mirror.Era() { // The operator's publish still stands against the lost words.
-		reissue.Era, reissue.Dated = former.row.Era, former.row.Dated
-	}
-	row := version{
-		Manifest: e.Manifest, Tracks: tracks, OpenSince: former.openSince, WasOpen: former.LastOpen(e.earliestNow()),
-		Era: reissue.Era, Dated: reissue.Dated, IsReissue: true, Age: reissue.Age, Skipped: e.skipped(),
-	}
-	return e.write(ctx, []clientv3.Cmp{fence.holds}, e.catalogue.versions.put(versionName(e.Name, e.Version), row),
-		e.logged(ctx, "reinstate", "version %d, which a restore had lost, from an earlier one with the same film", e.Version))
-}
-
+// mergeTitles commits as many titles in each transaction as fit. Each change of the list goes to every device.
 func (w *Withheld) mergeTitles(ctx context.Context, lost withheld.Lost) error {
 	titles, horizons := w.library.concerned(lost)
-	for name, ids := range titles {
-		if _, isNews := w.library.editOf(name).merged(lost, ids, horizons); !isNews { // What the mirror has, etcd has.
-			continue
-		}
+	due := slices.DeleteFunc(slices.Sorted(maps.Keys(titles)), func(name string) bool { // What the mirror has, etcd has.
+		_, isNews := w.library.editOf(name).merged(lost, titles[name], horizons)
+		return !isNews
+	})
+	for len(due) > 0 {
+		var taken int
 		err := w.mirror.Update(ctx, func() error {
-			edit := w.library.editOf(name)
-			terms, isNews := edit.merged(lost, ids, horizons)
-			if !isNews {
+			var all transaction
+			for taken = 0; taken < len(due); taken++ {
+				edit := w.library.editOf(due[taken])
+				terms, isNews := edit.merged(lost, titles[due[taken]], horizons)
+				if isNews && !all.add(edit.unchanged, edit.reinstate(ctx, terms)) {
+					break
+				}
+			}
+			if len(all.ops) == 0 {
 				return nil
 			}
-			return edit.reinstate(ctx, terms)
+			return w.mirror.write(ctx, all.conditions, all.ops...)
 		})
 		if err != nil {
 			return err
 		}
+		due = due[taken:]
 	}
 	return nil
+}
+
+// A transaction joins the writes of some titles.
+type transaction struct {
+	conditions []clientv3.Cmp
+	ops        []clientv3.Op
+	bytes      int
+}
+
+// add reports false if there is no room. It leaves out a write of a key that it has, as each title's request for a sweep is.
+func (t *transaction) add(conditions []clientv3.Cmp, ops []clientv3.Op) bool {
+	size := t.bytes
+	ops = slices.DeleteFunc(ops, func(op clientv3.Op) bool {
+		size += len(op.KeyBytes()) + len(op.ValueBytes())
+		return slices.ContainsFunc(t.ops, func(had clientv3.Op) bool { return bytes.Equal(had.KeyBytes(), op.KeyBytes()) })
+	})
+	if len(t.ops) > 0 && (len(t.ops)+len(ops) > maxOps || size > maxWriteBytes) {
+		return false
+	}
+	t.conditions, t.ops, t.bytes = append(t.conditions, conditions...), append(t.ops, ops...), size
+	return true
 }
 
 // concerned gives the titles that some lost entries may speak of, and the horizons among those that are news. With each
@@ -158,33 +175,48 @@ func (c *Library) concerned(lost withheld.Lost) (titles map[string][]chunk.Track
 func (e *Edit) merged(lost withheld.Lost, ids []chunk.TrackID, horizons []withheld.Entry) (terms withheld.Title, isNews bool) {
 	terms = e.terms
 	for _, terms.ID = range slices.Backward(slices.Compact(slices.Sorted(slices.Values(ids)))) { // A purge gives 0, which comes last.
-		terms = terms.Merged(lost, e.stamp())
+		terms = terms.Merged(lost)
 	}
 	terms.ID = e.terms.ID
 	terms = terms.Bereft(lost, horizons)
-	return terms, e.State != originapi.Unknown && (terms.Stamps != e.terms.Stamps || terms.Withdrawn != e.terms.Withdrawn || len(terms.Editions) < len(e.terms.Editions))
+	isSame := func(a, b withheld.Edition) bool { return a.IsPurged == b.IsPurged }
+	isNews = terms.Stamps != e.terms.Stamps || terms.Hold != e.terms.Hold || !slices.EqualFunc(terms.Editions, e.terms.Editions, isSame)
+	return terms, isNews && e.State != originapi.Unknown
 }
 
-// reinstate commits the entry with merged terms.
-func (e *Edit) reinstate(ctx context.Context, terms withheld.Title) error {
-	var writes []clientv3.Op
-	was := e.terms
+// reinstate gives the writes of the entry with merged terms.
+func (e *Edit) reinstate(ctx context.Context, terms withheld.Title) (writes []clientv3.Op) {
+	was, undone := e.terms, []string{}
 	e.setTerms(terms)
-	if terms.Withdrawn != was.Withdrawn || terms.From != was.From || terms.Until != was.Until {
-		writes = append(writes, e.logged(ctx, "reinstate", "the withdrawal or dates of version %d, which a restore had undone", e.Version))
+	switch {
+	case terms.Hold == was.Hold:
+	case terms.Hold == 0:
+		undone = append(undone, fmt.Sprintf("the lifting of the withdrawal of version %d", e.Version))
+	default:
+		undone = append(undone, fmt.Sprintf("the end of version %d, now held as %s", e.Version, originapi.HeldFor(terms.Hold)))
 	}
-	isPurged := len(terms.Editions) < len(was.Editions)
-	if len(writes) == 0 && !isPurged && terms.Recall.Since != e.stamp() {
+	if terms.From != was.From || terms.Until != was.Until {
+		undone = append(undone, fmt.Sprintf("the dates of version %d", e.Version))
+	}
+	if len(terms.Editions) < len(was.Editions) {
+		undone = append(undone, fmt.Sprintf("the purge of versions before %d", e.firstOf(terms.Editions)))
+		writes = e.forget(nil)
+	}
+	if len(undone) == 0 {
 		e.Changes-- // No operator's change is the less right for this one.
+	} else {
+		writes = append(writes, e.catalogue.log.logged(ctx, "reinstate", strings.Join(undone, ", and ")+", which a restore had undone", e.Name))
 	}
-	if len(terms.Editions) > 0 {
-		writes = append(writes, e.noteClosed())
+	for _, edition := range terms.Film() {
+		if edition.IsPurged && edition.Number != e.Version {
+			e.catalogue.mirror.mu.RLock()
+			row := e.catalogue.titleVersion(e.Name, edition.Number).row
+			e.catalogue.mirror.mu.RUnlock()
+			row.IsPurged = true
+			writes = append(writes, e.catalogue.versions.put(versionName(e.Name, edition.Number), row))
+		}
 	}
-	if isPurged {
-		writes = append(writes, e.logged(ctx, "reinstate", "the purge of versions before %d, which a restore had undone", e.firstOf(terms.Editions)))
-		writes = append(writes, e.forget(nil)...)
-	}
-	return e.write(ctx, nil, writes...)
+	return append(writes, e.noteClosed(), e.put())
 }
 
 // keepPurges records the purges that the catalogue has no version for.
@@ -228,7 +260,7 @@ func (w *Withheld) carry(ctx context.Context, lost withheld.Lost) error {
 			}
 			row := carriedRow{Entries: []withheld.Entry{e}, At: latest.Unix()}
 			if e.Kind != withheld.Terms && e.Kind != withheld.Horizon {
-				row.Entries = c.withCarried(withheld.Title{ID: e.Track}).Merged(lost, withheld.Stamp{Era: w.mirror.now().Era}).Entries()
+				row.Entries = c.withCarried(withheld.Title{ID: e.Track}).Merged(lost).Entries()
 			}
 			done[e.Track] = true
 			if !yield(c.carried.unchanged(rowName(e.Track)), c.carried.put(rowName(e.Track), row)) {

@@ -21,5 +21,6 @@ func TestTheFirstTakedownOfAnEarlierReleasesTitleIsMergedBack(t *testing.T) {
 
 	merged, isNews := c.Library.editOf("film").merged(withheld.LatestOf(withdrawn.Entries()), []chunk.TrackID{withdrawn.ID}, nil)
 	require.True(t, isNews)
+	withdrawn.Hold = withheld.HoldWithdrawn
 	require.Equal(t, withdrawn, merged)
 }

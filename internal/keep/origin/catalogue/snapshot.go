@@ -19,10 +19,10 @@ func (c *Catalogue) Refound(ctx context.Context, from originapi.Snapshot, to Lay
 		return err
 	}
 	extent := extentRecord(from.Era, revision)
-	return c.write(ctx, []clientv3.Cmp{InEra(from.Era)}, also, clientv3.OpDelete(c.Credentials.tokens.prefix, clientv3.WithPrefix()),
+	return c.write(ctx, []clientv3.Cmp{InEra(from.Era)}, append(closeEra(to.Era), also, clientv3.OpDelete(c.Credentials.tokens.prefix, clientv3.WithPrefix()),
 		clientv3.OpPut(string(extent.Key), string(extent.Value)),
 		c.cluster.put(identityName, cluster{Identity: identity}), c.cluster.put(clusterName, cluster{Era: to.Era}),
-		clientv3.OpPut(layoutKey, encodeValue(layoutKey, to)), c.Shelves.garbage.put(straysName, struct{}{}), closeEra(to.Era))
+		clientv3.OpPut(layoutKey, encodeValue(layoutKey, to)), c.Shelves.garbage.put(straysName, struct{}{}))...)
 }
 
 // Snapshot reads, at one revision, all that a backup needs of etcd, mounted parts' keys included.

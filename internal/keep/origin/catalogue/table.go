@@ -15,18 +15,21 @@ import (
 	"velmora.example/roadside.git/internal/api/wire"
 )
 
-const valueFormat = 1
+// Both formats are read alike. The second marks a catalogue that may have held titles.
+const valueFormat, heldFormat = 1, 2
 
 // ErrDamaged means that a value in etcd failed its checksum. etcd's database has none of its own.
 var ErrDamaged = errors.New("a catalogue record fails its checksum")
 
 // A value is a format byte, CBOR, and a checksum that also covers the key.
-func encodeValue(key string, v any) string {
+func encodeValue(key string, v any) string { return encodeAs(valueFormat, key, v) }
+
+func encodeAs(format byte, key string, v any) string {
 	body, err := wire.CBOR.Marshal(v)
 	if err != nil {
 		panic(err) // The catalogue's own types always encode.
 	}
-	value := append([]byte{valueFormat}, body...)
+	value := append([]byte{format}, body...)
 	return string(binary.BigEndian.AppendUint32(value, checksum(key, value)))
 }
 
@@ -40,8 +43,8 @@ func decodeValue(key string, value []byte, v any) error {
 	if !intact(key, value) {
 		return fmt.Errorf("%q: %w", key, ErrDamaged)
 	}
-	if value[0] > valueFormat {
-		return fmt.Errorf("the record %q has format %d, which is newer than this program's %d", key, value[0], valueFormat)
+	if value[0] > heldFormat {
+		return fmt.Errorf("the record %q has format %d, which is newer than this program's %d", key, value[0], heldFormat)
 	}
 	return wire.CBOR.Unmarshal(value[1:len(value)-crc32.Size], v)
 }

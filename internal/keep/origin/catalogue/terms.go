@@ -71,7 +71,7 @@ func (c *Library) isNews(e withheld.Entry) bool {
 }
 
 func (c *Library) withCarried(t withheld.Title) withheld.Title {
-	return t.Merged(withheld.LatestOf(c.carried.rows[rowName(t.ID)].value.Entries), withheld.Stamp{Era: c.mirror.now().Era})
+	return t.Merged(withheld.LatestOf(c.carried.rows[rowName(t.ID)].value.Entries))
 }
 
 // hasTerms is false for a title that was published once with no dates, and so can have lifted nothing.
@@ -80,7 +80,7 @@ func (c *Library) hasTerms(t originapi.Title) bool {
 }
 
 func (c *Library) termsOf(entry originapi.Title) withheld.Title {
-	t := withheld.Title{ID: c.idOf(entry.Name), Withdrawn: entry.State != originapi.Live && entry.Version > 0}
+	t := withheld.Title{ID: c.idOf(entry.Name), Withdrawn: entry.State != originapi.Live && entry.Version > 0, Hold: entry.Hold}
 	t.From, t.Until = datesOf(entry)
 	if entry.State == originapi.Unknown {
 		if t.From != 0 || t.Until != 0 { // The dates outlast what is carried, and are listed only with a stamp.
@@ -111,7 +111,7 @@ func (c *Library) termsOf(entry originapi.Title) withheld.Title {
 
 func editionOf(number uint64, row version) withheld.Edition {
 	edition := withheld.Edition{
-		Tracks: row.Tracks, Number: number, Era: max(row.Era, trust.FirstEra), Dated: row.Dated, IsRemake: row.IsRemake, IsReissue: row.IsReissue, Age: row.Age,
+		Tracks: row.Tracks, Number: number, Era: max(row.Era, trust.FirstEra), Dated: row.Dated, IsRemake: row.IsRemake, IsPurged: row.IsPurged,
 	}
 	if len(row.Tracks) > 0 {
 		edition.First = row.Tracks[0]
@@ -130,7 +130,6 @@ func datesOf(t originapi.Title) (from, until int64) {
 	return from, until
 }
 
-// setTerms takes terms that open nothing.
 func (e *Edit) setTerms(terms withheld.Title) {
 	from, until := datesOf(e.Title)
 	if terms.From != from {
@@ -139,8 +138,12 @@ func (e *Edit) setTerms(terms withheld.Title) {
 	if terms.Until != until {
 		e.Until = time.Unix(terms.Until, 0).UTC()
 	}
-	if terms.Withdrawn && e.State == originapi.Live {
+	switch {
+	case e.State == originapi.Unknown:
+	case terms.Withdrawn:
 		e.State = originapi.Withdrawn
+	default:
+		e.State = originapi.Live
 	}
 	e.terms = terms
 }

@@ -31,10 +31,9 @@ type version struct {
 	WasOpen int64 `cbor:",omitempty"`
 	// Era is that of its first publish. An earlier release left it 0.
 	Era uint32 `cbor:",omitempty"`
-	// IsRemake, IsReissue and Age are as in a withheld.Edition. The stored key of IsReissue has an earlier name.
-	IsRemake  bool `cbor:",omitempty"`
-	IsReissue bool `cbor:"IsHeir,omitempty"`
-	Age       *int `cbor:",omitempty"`
+	// IsRemake and IsPurged are as in a withheld.Edition.
+	IsRemake bool `cbor:",omitempty"`
+	IsPurged bool `cbor:",omitempty"`
 	// Skipped counts the numbers just before its own that no version has, as after a restore.
 	Skipped uint64 `cbor:",omitempty"`
 }
@@ -61,13 +60,15 @@ type Library struct {
 	purgedThrough map[chunk.TrackID]uint32
 	// byID has the same titles as spellings, by their withheld.TitleID.
 	byID map[chunk.TrackID]string
+	// held has the entries of the titles that are held.
+	held map[string]originapi.Title
 	// purged is when the mirror last lost a version, or else was made.
 	purged time.Time
 }
 
 func newLibrary(m *mirror, log *AuditLog, stores *Shelves) *Library {
 	c := &Library{
-		purgedThrough: map[chunk.TrackID]uint32{}, byID: map[chunk.TrackID]string{},
+		purgedThrough: map[chunk.TrackID]uint32{}, byID: map[chunk.TrackID]string{}, held: map[string]originapi.Title{},
 		mirror: m, log: log, stores: stores, retitled: make(chan struct{}), purged: time.Now(),
 		spellings: map[string][]string{}, manifestOfTrack: map[chunk.TrackID]title.Hash{}, manifests: map[title.Hash]string{},
 	}
@@ -99,6 +100,7 @@ func (c *Library) indexTitle(name string, entry originapi.Title, present bool) {
 	}
 	setOrDelete(c.spellings, spelling, names, len(names) > 0)
 	setOrDelete(c.byID, c.idOf(name), name, present)
+	setOrDelete(c.held, name, entry, present && entry.Held != "")
 }
 
 func (c *Library) keptManifests() []title.Hash {
@@ -214,9 +216,10 @@ type Edit struct {
 	remade uint64
 	// recalls is set if a publish closes the earlier versions, though the title stays open.
 	recalls bool
-	// next begins the record of a new version, and former is the number that was current.
-	next   version
+	// former is the number that was current.
 	former uint64
+	// isUnrated is set if a film that is let back has lost its rating.
+	isUnrated bool
 }
 
 // Edit begins a change, within an Update. Its error is a 412 if another change came first.
@@ -246,6 +249,9 @@ func (c *Library) editOf(name string) *Edit {
 
 // SetDates takes those of a publish.
 func (e *Edit) SetDates(given originapi.Licence) error {
+	if e.Hold.Has(withheld.HoldForgotten) && given.Until == nil {
+		return fmt.Errorf("a restore may have lost the last day of %q, with its purge: give that, or --until none", e.Name)
+	}
 	e.given = given
 	return given.ApplyTo(&e.Title)
 }
@@ -263,12 +269,15 @@ func (e *Edit) Remake(manifest title.Hash) error {
 // RecallEarlier has a publish treat the versions that it replaces as if the title had been closed.
 func (e *Edit) RecallEarlier() { e.recalls = true }
 
-// Inherit has a publish note that its version has a track of the one that it replaces, and what its rating is.
-func (e *Edit) Inherit(age *int) { e.next.IsReissue, e.next.Age = true, age }
-
 func (e *Edit) write(ctx context.Context, conditions []clientv3.Cmp, ops ...clientv3.Op) error {
-	e.Stamps = new(e.terms.Stamps)
-	return e.catalogue.mirror.writeStep(ctx, Step{Last: true, Answer: e.Title}, append(conditions, e.unchanged...), append(ops, e.catalogue.titles.put(e.Name, e.Title))...)
+	ops = append(ops, e.put())
+	return e.catalogue.mirror.writeStep(ctx, Step{Last: true, Answer: originapi.LetBackTitle{Title: e.Title, IsUnrated: e.isUnrated}}, append(conditions, e.unchanged...), ops...)
+}
+
+// put gives the write of the entry, with its terms.
+func (e *Edit) put() clientv3.Op {
+	e.Stamps, e.Hold, e.Held = new(e.terms.Stamps), e.terms.Hold, originapi.HeldFor(e.terms.Hold)
+	return e.catalogue.titles.put(e.Name, e.Title)
 }
 
 func (e *Edit) logged(ctx context.Context, what, format string, version uint64) clientv3.Op {
@@ -291,8 +300,9 @@ func (e *Edit) Publish(ctx context.Context, fence Fence, tracks []chunk.TrackID)
 		row.IsRemake, row.OpenSince = true, e.before().openSince
 	} else {
 		from, until := datesOf(e.Title)
+		isClosed := e.recalls || e.Held == "" && row.OpenSince == e.Version
 		e.terms = e.terms.Published(editionOf(e.Version, row), withheld.Date{Unix: from, IsGiven: e.given.From != nil},
-			withheld.Date{Unix: until, IsGiven: e.given.Until != nil}, row.OpenSince == e.Version, e.stamp())
+			withheld.Date{Unix: until, IsGiven: e.given.Until != nil}, isClosed, e.stamp())
 	}
 	record := e.catalogue.versions.put(versionName(e.Name, e.Version), row)
 	writes := append(e.noteReplaced(now), record, e.logged(ctx, "publish", "version %d", e.Version))
@@ -303,7 +313,6 @@ func (e *Edit) versionRow(manifest title.Hash, tracks []chunk.TrackID, now time.
 	before := e.before()
 	row := before.row
 	if len(row.Tracks) == 0 {
-		row = e.next
 		row.Era, row.Skipped = e.catalogue.mirror.Era(), e.skipped()
 	}
 	row.Manifest, row.Tracks, row.OpenSince, row.Dated, row.WasOpen = manifest, tracks, e.openSince(now), now.Unix(), before.LastOpen(now)
@@ -335,11 +344,13 @@ func (e *Edit) Withdraw(ctx context.Context) error {
 	return e.write(ctx, nil, e.noteClosed(), e.logged(ctx, "withdraw", "version %d", e.Version))
 }
 
-// noteClosed gives the write that says until when the current version was open, and whether those before it are recalled.
+// noteClosed gives the write that says until when the current version was open, whether it is purged, and whether those before it are recalled.
 func (e *Edit) noteClosed() clientv3.Op {
 	closed := e.before()
 	closed.row.WasOpen = closed.LastOpen(e.earliestNow())
-	if editions := e.terms.Editions; len(editions) > 1 && editions[len(editions)-2].Recalled {
+	editions := e.terms.Editions
+	closed.row.IsPurged = len(editions) > 0 && editions[len(editions)-1].IsPurged
+	if len(editions) > 1 && editions[len(editions)-2].Recalled {
 		closed.row.OpenSince = e.Version
 	}
 	return e.catalogue.versions.put(versionName(e.Name, e.Version), closed.row)
@@ -347,13 +358,10 @@ func (e *Edit) noteClosed() clientv3.Op {
 
 // Purgeable gives the first version that Purge would keep.
 func (e *Edit) Purgeable() (below uint64) {
-	if e.State == originapi.Live {
-		return min(e.firstOf(e.terms.Film()), e.Version)
-	}
-	return e.Version + 1
+	return e.firstOf(e.terms.Purged(false, e.stamp()).Editions)
 }
 
-// Purge forgets every version but a live one and those that it was remade from, and has the nodes sweep. It also forgets a live one's former manifest
+// Purge forgets every version but a live or held one and those that it was remade from, and has the nodes sweep. It also forgets a live one's former manifest
 // if that is lost, since no publish brings it back. A restore may have lost the whole title, which then can't be told
 // from a mistyped name unless the list has had it, or the operator says so.
 func (e *Edit) Purge(ctx context.Context, isUnrecorded bool, isLost func(manifest title.Hash) bool) error {

@@ -61,6 +61,9 @@ func (c *Library) Oldest(name string) uint64 {
 	return oldest
 }
 
+// IsPurged reports a version that is kept only for a held title's sake.
+func (v TitleVersion) IsPurged() bool { return v.row.IsPurged }
+
 // Number counts its title's versions.
 func (v TitleVersion) Number() uint64 { return v.number }
 

@@ -13,6 +13,9 @@ import (
 // Withheld reads the list of what is withheld off the catalogue's own records, so the two never disagree, whichever release
 // wrote those. An entry's revision is its record's. It also takes back what a restore has lost.
 type Withheld struct {
+	// IsRetired reports an access point that is out of service. Replace it before any use.
+	IsRetired func(name string) bool
+
 	mirror      *mirror
 	log         *AuditLog
 	credentials *Credentials
@@ -24,6 +27,9 @@ type Withheld struct {
 	closed, completed *table[uint32]
 	// merging holds at most one value. It keeps a fleet that hands back the same parts from spoiling each other's transactions.
 	merging chan struct{}
+	// merged has the stamp of each entry that this node has merged, so that the same from another device costs nothing. It
+	// belongs to whoever is merging.
+	merged map[withheld.Key]withheld.Stamp
 
 	// The mirror's lock guards the revision of the last change, and the cluster. A record is deleted only once a later one
 	// counts, so every node finds the same revision, however it has come by its records.
@@ -37,7 +43,8 @@ func newWithheld(m *mirror, log *AuditLog, credentials *Credentials, library *Li
 		mirror: m, log: log, credentials: credentials, library: library,
 		ageLimit: mirrored[withheld.Entry](m, "agelimit", nil),
 		closed:   mirrored[uint32](m, closedKind, nil), completed: mirrored[uint32](m, "completed", nil),
-		merging: make(chan struct{}, 1),
+		merging: make(chan struct{}, 1), merged: map[withheld.Key]withheld.Stamp{},
+		IsRetired: func(string) bool { return false },
 	}
 	m.takers = append(m.takers, w.notice)
 	return w
