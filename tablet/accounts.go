@@ -1,17 +1,11 @@
 package tablet
 
 import (
-	"cmp"
-	"context"
 	"log/slog"
-	"net/http"
 	"slices"
 	"time"
 
-	"velmora.example/roadside.git/internal/api/fleetapi"
-	"velmora.example/roadside.git/internal/api/wire"
 	"velmora.example/roadside.git/internal/base/pause"
-	"velmora.example/roadside.git/internal/model/experience"
 	"velmora.example/roadside.git/tablet/internal/meter"
 )
 
@@ -43,7 +37,7 @@ func (eng *engine) keepAccounts() {
 			s.feed.noteWait()
 			s.renewNeed()
 		}
-		eng.reportIfOverdue()
+		eng.reportIfDue()
 		eng.mu.Unlock()
 	}
 }
@@ -53,38 +47,4 @@ func (eng *engine) stateOfLinks() meter.Links {
 		InRange: eng.links.InRange() != nil, ShutOut: eng.links.Refusal() != nil,
 		HasCellular: eng.links.Origin != nil, Capped: eng.links.IsCapped(), Reads: eng.meters.Allowance.ReadCount(),
 	}
-}
-
-// reportWithin bounds a report over cellular.
-const reportWithin = 45 * time.Second
-
-func (eng *engine) situation() meter.Situation {
-	s := meter.Situation{Vehicle: eng.cfg.Vehicle, Line: eng.cfg.Line, Routed: len(eng.trip.Route()) > 0, Capped: eng.links.IsCapped()}
-	if f := &eng.follower; f.route != nil && f.route.Line != "" {
-		s.Line = experience.Name(cmp.Or(f.line, f.route.Line))
-	}
-	return s
-}
-
-func (eng *engine) reportIfOverdue() {
-	if !eng.links.HasCellular() {
-		return
-	}
-	report := eng.reporter.Overdue(eng.situation())
-	if report == nil {
-		return
-	}
-	eng.spawn(func() {
-		ctx, cancel := context.WithTimeout(eng.life, reportWithin)
-		defer cancel()
-		// What is sent into a tunnel arrives at its end, and would be dated then. So any answer to a small request comes first.
-		err := eng.links.Origin.Call(ctx, wire.CBOR, http.MethodGet, wire.PathHealth, nil, nil)
-		if err == nil || wire.Status(err) != 0 {
-			eng.reporter.Age(report)
-			err = eng.links.Origin.Call(ctx, wire.CBOR, http.MethodPost, fleetapi.PathReports, report, nil)
-		}
-		if err != nil {
-			eng.reporter.PutBack(report)
-		}
-	})
 }

@@ -102,6 +102,7 @@ func (r *radio) hello(s *loader, looks []bidding.Look) {
 	eng := r.engine
 	sent := time.Now()
 	hello := apapi.Hello{Tablet: eng.visitor.alias, Record: eng.placement.record, Proof: eng.visitor.proofs.of(r.ap, eng.placement.number()), Looks: looks, Views: eng.visitor.watched, Report: eng.reporter.Due(eng.situation())}
+	hello.Awaited = eng.reporter.Awaited()
 	hello.List = eng.withheld.List.Version()
 	if s != nil {
 		hello.Pass = s.view.edition.Pass()
@@ -116,6 +117,7 @@ func (r *radio) hello(s *loader, looks []bidding.Look) {
 			r.SetCluster(welcome.List.Cluster)
 			r.isKnown.Store(true)
 			eng.placement.follow(r, welcome.Record)
+			eng.reporter.Answered(hello.Report, hello.Awaited, welcome.Reports)
 		}
 		if err == nil && welcome.WantsManifest && s != nil {
 			r.awaitManifest(ctx, s.view.edition) // before the offer, and so before any request to relay

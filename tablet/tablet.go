@@ -179,13 +179,18 @@ func (t *Tablet) Run(ctx context.Context) error {
 	if gateway, isWiFi := t.engine.cfg.Locator.(Gateway); isWiFi {
 		t.tasks.Spawn(func() { t.links.LeaveDeadSites(gateway.Address) })
 	}
-	t.engine.cfg.Locator.Locate(t.links.Need.Within(ctx), t.engine.visitor.visit)
-	<-ctx.Done()
+	inTouch, leave := context.WithCancel(context.WithoutCancel(ctx))
+	context.AfterFunc(ctx, func() {
+		defer leave()
+		t.engine.reportForTheLastTime(inTouch)
+	})
+	t.engine.cfg.Locator.Locate(t.links.Need.Within(inTouch), t.engine.visitor.visit)
+	<-inTouch.Done()
 
 	t.engine.stop()
 	t.links.HangUp()
 	t.spool.AwaitWrites() // A write that hangs would have the last ones refused.
-	t.meters.Close()
+	t.meters.Close(t.engine.lastSituation())
 	t.spool.AwaitWrites() // The spool may be another tablet's next.
 	return nil
 }

@@ -212,9 +212,13 @@ func (l historyList[Row]) pages(ctx context.Context, client *fleetapi.Client, s 
 }
 
 // withGaps adds those that are news, as after a change of leader in mid-export.
-func withGaps(known, found []fleetapi.Period) []fleetapi.Period {
+func withGaps(known, found []fleetapi.Gap) []fleetapi.Gap {
 	for _, gap := range found {
-		if !slices.ContainsFunc(known, func(p fleetapi.Period) bool { return !gap.From.Before(p.From) && !gap.To.After(p.To) }) {
+		isWithin := func(g fleetapi.Gap) bool {
+			isOfAll := g.Site == "" && g.Vehicle == ""
+			return (isOfAll || g.Site == gap.Site && g.Vehicle == gap.Vehicle) && !gap.From.Before(g.From) && !gap.To.After(g.To)
+		}
+		if !slices.ContainsFunc(known, isWithin) {
 			known = append(known, gap)
 		}
 	}
@@ -246,9 +250,16 @@ func printLacks[Row any](out io.Writer, found fleetapi.History[Row], zone *time.
 	if found.LeftOut > 0 {
 		fmt.Fprintf(out, "Around then, the fleet told of %s more than could be kept.\n", english.Plural(int(found.LeftOut), "incident", ""))
 	}
-	longest := slices.SortedStableFunc(slices.Values(found.Missing), func(a, b fleetapi.Period) int { return cmp.Compare(b.To.Sub(b.From), a.To.Sub(a.From)) })
+	longest := slices.SortedStableFunc(slices.Values(found.Missing), func(a, b fleetapi.Gap) int {
+		// The whole fleet's come first.
+		return cmp.Or(cmp.Compare(min(len(a.Site+a.Vehicle), 1), min(len(b.Site+b.Vehicle), 1)), cmp.Compare(b.To.Sub(b.From), a.To.Sub(a.From)))
+	})
 	for _, gap := range longest[:min(len(longest), shownGaps)] {
-		fmt.Fprintf(out, "The history is incomplete from %s to %s.\n", gap.From.In(zone).Format(zonedTime), gap.To.In(zone).Format(zonedTime))
+		var of string
+		if name := cmp.Or(gap.Site, gap.Vehicle); name != "" {
+			of = fmt.Sprintf(", for %q", name)
+		}
+		fmt.Fprintf(out, "The history is incomplete from %s to %s%s.\n", gap.From.In(zone).Format(zonedTime), gap.To.In(zone).Format(zonedTime), of)
 	}
 	if len(longest) > shownGaps {
 		fmt.Fprintf(out, "It is for %s too, which --json lists.\n", english.Plural(len(longest)-shownGaps, "shorter period", ""))

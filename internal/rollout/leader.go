@@ -56,6 +56,7 @@ type Leader struct {
 	tookOverAt float64
 	// downAtActivation is for the history.
 	downAtActivation []int32
+	cameOrWent       bool
 }
 
 // Step is what the caller is to do next. At most one field is set.
@@ -119,11 +120,14 @@ func (l *Leader) Summary(now float64, s *Summary) Ack {
 	return Ack{Have: have, Ask: l.step.poll.asked, Seq: l.snapshot.State.Seq}
 }
 
+// CameOrWent reports whether the last Step may have changed the health of any access point.
+func (l *Leader) CameOrWent() bool { return l.cameOrWent }
+
 // Step gives what is to be done now, which is usually nothing.
 func (l *Leader) Step(now float64) Step {
 	l.members.news.all = l.members.news.all || l.census.stale
-	cameOrWent := l.members.review(now)
-	if layout := cmp.Or(l.snapshot.Active, l.snapshot.Pending); layout != nil && cameOrWent {
+	l.cameOrWent = l.members.review(now)
+	if layout := cmp.Or(l.snapshot.Active, l.snapshot.Pending); layout != nil && l.cameOrWent {
 		l.members.noticeBlindness(now, layout)
 	}
 	l.agenda.followFleet(now)

@@ -55,7 +55,9 @@ type Hello struct {
 	Views []View
 	// Report, if one is due, is passed on to the origin.
 	Report *experience.Report `cbor:",omitempty"`
-	// So is CheckIn, with the name in the tablet's credential.
+	// Awaited has the IDs of earlier reports, which the tablet keeps until it hears that the leader has them.
+	Awaited []uint64 `cbor:",omitempty"`
+	// CheckIn is passed on too, with the name in the tablet's credential.
 	CheckIn *device.CheckIn `cbor:",omitempty"`
 	// Settings are the central ones that the tablet has.
 	Settings device.Stamp `cbor:",omitzero"`
@@ -93,6 +95,8 @@ type Welcome struct {
 	List withheld.Version `cbor:",omitzero"`
 	// CutOff says that it does not hear the origin, so that list may lack any change.
 	CutOff bool `cbor:",omitzero"`
+	// Reports answers for the Hello's Report and Awaited. Release 6 takes each report, and says nothing.
+	Reports *experience.Custody `cbor:",omitempty"`
 	// CheckedIn says that the Hello's CheckIn is on its way.
 	CheckedIn bool `cbor:",omitzero"`
 	// Settings has the tablets' central ones, if they replace the Hello's.

@@ -53,6 +53,9 @@ const MaxBases = 4
 // MaxObserved is the most contacts, views, visits or reports in one Beat.
 const MaxObserved = 256
 
+// ReportsPerSecond is the most of tablets' reports that a node takes from an access point, beyond a burst.
+const ReportsPerSecond = 30
+
 // Beat is what an agent sends, at least every duty.HeartbeatSeconds.
 type Beat struct {
 	Report duty.Report `cbor:"1,keyasint"`
@@ -134,6 +137,9 @@ type Service struct {
 	// Sent counts the bytes of chunks that tablets were sent since the process began, and Hit those of them that were placed here.
 	Sent int64 `cbor:"8,keyasint,omitzero"`
 	Hit  int64 `cbor:"9,keyasint,omitzero"`
+	// Run is a random number for that process, and Uptime the seconds since it began. Release 6 tells neither.
+	Run    uint64  `cbor:"10,keyasint,omitzero"`
+	Uptime float64 `cbor:"11,keyasint,omitzero"`
 	// Link is what it has found of its use to neighbours.
 	Link neighbour.Link `cbor:"30,keyasint,omitzero"`
 }
@@ -178,6 +184,10 @@ type News struct {
 	Hot *[]demand.Hot `cbor:"24,keyasint,omitempty"`
 	// Settings is in a stream's first News, and in those after a change.
 	Settings *Told `cbor:"60,keyasint,omitempty"`
+	// Counted has the IDs of tablets' reports that the leader has taken over. The agent sends the others again.
+	Counted []uint64 `cbor:"25,keyasint,omitempty"`
+	// Confirms is in a stream's first News. A node of release 6 confirms no report.
+	Confirms bool `cbor:"26,keyasint,omitzero"`
 	// Reply comes in News of its own, with at most a GuideShare beside it.
 	Reply *Reply `cbor:"40,keyasint,omitempty"`
 	// GuideShare is the share of its tablets' questions that the access point is to pass on. A stream's first News has it.

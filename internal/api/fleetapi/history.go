@@ -56,9 +56,16 @@ type History[Row any] struct {
 	// More says that the limit has cut the rows short.
 	More bool `json:"more"`
 	// Missing has the parts of the period of which the history lacks something or all.
-	Missing []Period `json:"missing"`
+	Missing []Gap `json:"missing"`
 	// LeftOut counts the incidents of about that time, of any vehicle, that were too many to keep.
 	LeftOut int64 `json:"left_out,omitempty"`
+}
+
+// A Gap is a period of which the history lacks something. With a name, that is only of this site or vehicle.
+type Gap struct {
+	Period
+	Site    string `json:"site,omitempty"`
+	Vehicle string `json:"vehicle,omitempty"`
 }
 
 // An Incident is what one vehicle's passengers suffered in one place.

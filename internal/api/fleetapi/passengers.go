@@ -14,6 +14,7 @@ const (
 	// PathViewing answers an operator's GET with []Viewing, of every month or of ?month=2030-01.
 	PathViewing = "/v1/viewing"
 	// PathReports takes a POST of an experience.Report, as CBOR, from a tablet that meets no access point.
+	// It answers with an experience.Custody, once the leader has the report.
 	PathReports = "/v1/reports"
 )
 

@@ -15,7 +15,9 @@ type Batch struct {
 	lines, vehicles map[string]*experience.Figures
 	sites           map[string]*SiteSums
 	incidents       *block
-	outages         *block
+	outages, lacks  *block
+	// lastLacks has the row of the last of each kind and name.
+	lastLacks map[Lack]int
 	// LeftOut counts the incidents that were too many to keep.
 	LeftOut int
 }
@@ -27,9 +29,12 @@ func newBatch(writer string, from int64) *Batch {
 	return &Batch{
 		span:  span{Writer: writer, From: from},
 		lines: map[string]*experience.Figures{}, vehicles: map[string]*experience.Figures{}, sites: map[string]*SiteSums{},
-		incidents: incidentTable.newBlock(), outages: outageTable.newBlock(),
+		incidents: incidentTable.newBlock(), outages: outageTable.newBlock(), lacks: lackTable.newBlock(), lastLacks: map[Lack]int{},
 	}
 }
+
+// BeginAnew makes one that has not ended the first of a new writer.
+func (b *Batch) BeginAnew(from time.Time) { b.span = NewBatch(from).span }
 
 // From gives when it began.
 func (b *Batch) From() time.Time { return timeOf(b.span.From) }
@@ -42,6 +47,12 @@ func (b *Batch) End(at time.Time) *Batch {
 	b.span.To = at.UnixMilli()
 	return newBatch(b.span.Writer, b.span.To)
 }
+
+// A Span names a batch that has ended.
+type Span struct{ span }
+
+// Span is for Book.Has.
+func (b *Batch) Span() Span { return Span{b.span} }
 
 // HasReports reports whether any tablet's is in it.
 func (b *Batch) HasReports() bool { return len(b.vehicles) > 0 || b.incidents.rows() > 0 }
@@ -112,6 +123,7 @@ func (b *Batch) putEvents(out *builder) {
 	out.putAll(incidentsByLine, b.incidents)
 	out.putAll(incidentsBySite, b.incidents)
 	out.putAll(outageTable, b.outages)
+	out.putAll(lackTable, b.lacks)
 }
 
 func sumsBlock[T any](t *table, hour int64, byName map[string]*T, sum func(*T, int) float64) *block {

@@ -63,6 +63,8 @@ type Book struct {
 	// failures has the last outcome of each job, and theirs each peer's problem.
 	failures map[string]error
 	theirs   map[string]string
+	// copied is what the peers had when they were last asked.
+	copied cover
 }
 
 // A pending is a batch that has yet to be written.
@@ -106,7 +108,16 @@ func (b *Book) Add(batch *Batch) <-chan struct{} {
 	return p.tried
 }
 
-// Run writes, copies and tidies until ctx ends. It then tries briefly to write what has been added.
+// Has says whether a batch is on this node's disk, and on another's. For a node without peers, the two are the same.
+func (b *Book) Has(batch Span) (isHere, isCopied bool) {
+	wanted := cover{batch.span}
+	isHere = slices.ContainsFunc(entriesOf(b.folder.all()), func(e Entry) bool { return e.Cover.shared(wanted) == wanted.length() })
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return isHere, isHere && len(b.config.Peers) == 0 || b.copied.shared(wanted) == wanted.length()
+}
+
+// Run writes, copies and tidies until ctx ends. It then tries briefly to write what has been added, and to hand the peers what they lack.
 func (b *Book) Run(ctx context.Context) {
 	var upkeep sync.WaitGroup
 	defer upkeep.Wait()
@@ -133,6 +144,7 @@ func (b *Book) Run(ctx context.Context) {
 		b.writeWaiting(writing)
 	}
 	b.writeWaiting(writing)
+	b.handOver(context.WithoutCancel(ctx))
 }
 
 func (b *Book) writeWaiting(ctx context.Context) {

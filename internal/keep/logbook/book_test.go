@@ -44,6 +44,10 @@ func (v *voter) Fetch(ctx context.Context, name string, _ int64) ([]byte, error)
 	return v.Book.Fetch(ctx, name)
 }
 
+func (v *voter) Give(ctx context.Context, name string, data []byte) error {
+	return v.Book.Give(ctx, name, data)
+}
+
 type group struct {
 	t      testing.TB
 	now    time.Time
@@ -115,7 +119,7 @@ func TestAnAnswerHasEachBatchOnceOrSaysThatItIsMissing(t *testing.T) {
 				require.NoError(t, err)
 				want, got := map[string]int64{}, map[string]int64{}
 				for n, p := range written {
-					if slices.ContainsFunc(found.Missing, func(gap fleetapi.Period) bool { return gap.From.Before(p.To) && p.From.Before(gap.To) }) {
+					if slices.ContainsFunc(found.Missing, func(gap fleetapi.Gap) bool { return gap.From.Before(p.To) && p.From.Before(gap.To) }) {
 						missing++
 					} else {
 						want[fmt.Sprint(p.From.Format("2006-01"), " bus ", n%5)] += 1000 * int64(n+1)
@@ -291,7 +295,7 @@ func TestAnIncidentIsFoundByItsOwnTimeAndOnce(t *testing.T) {
 	last := find(0, time.Hour, "", 1)
 	require.Equal(t, []fleetapi.Incident{*stall(10*time.Minute, 11*time.Minute, 1)}, last.Rows)
 	require.True(t, last.More)
-	require.Equal(t, []fleetapi.Period{stall(4*time.Minute, time.Hour, 0).Period}, last.Missing)
+	require.Equal(t, []fleetapi.Gap{{Period: stall(4*time.Minute, time.Hour, 0).Period}}, last.Missing)
 }
 
 func TestOldFilesGoButAClockThatJumpsAheadCostsADay(t *testing.T) {
@@ -334,7 +338,7 @@ func TestADamagedFileIsNamedUntilAPeerHasMendedIt(t *testing.T) {
 	found, err := v.Cellular(t.Context(), g.since(newYear))
 	require.NoError(t, err)
 	require.Empty(t, found.Rows)
-	require.Equal(t, []fleetapi.Period{g.since(newYear).Period}, found.Missing)
+	require.Equal(t, []fleetapi.Gap{{Period: g.since(newYear).Period}}, found.Missing)
 	g.voters[1].gather(t.Context())
 	require.Contains(t, g.voters[1].Problem(), "node0 can't read 1 file of its history")
 
@@ -383,7 +387,7 @@ func TestADiskThatHangsOrFailsHoldsNothingUp(t *testing.T) {
 				found, err := b.Cellular(ctx, fleetapi.Search{Period: fleetapi.Period{From: began, To: time.Now()}})
 				require.NoError(t, err)
 				require.EqualValues(t, 1000*mostWaiting, found.Rows[0].Bytes)
-				require.Equal(t, []fleetapi.Period{{From: began.Truncate(time.Hour).UTC(), To: began.Add(5 * time.Second).UTC()}}, found.Missing)
+				require.Equal(t, []fleetapi.Gap{{Period: periodOf(floorTo(began.UnixMilli(), time.Hour), began.UnixMilli()+5000)}}, found.Missing)
 				time.Sleep(upkeepEvery + time.Second)
 				require.Empty(t, b.Problem())
 				stop()
@@ -397,11 +401,11 @@ func TestADiskThatHangsOrFailsHoldsNothingUp(t *testing.T) {
 func TestAnOutageThatOutlastsLeadersIsWholeWhereItBegins(t *testing.T) {
 	g := newGroup(t, 1)
 	for term := range 3 {
-		batch := NewBatch(newYear.Add(time.Duration(term) * time.Hour))
-		seen := fleetapi.Period{From: batch.From().Add(time.Minute), To: batch.From().Add(time.Hour)}
+		batch := NewBatch(newYear.Add(time.Duration(term)*time.Hour + time.Minute))
+		seen := fleetapi.Period{From: batch.From(), To: batch.From().Add(59 * time.Minute)}
 		batch.AddOutage(&fleetapi.Outage{Period: seen, Site: "Pier", Fault: "down", Lasts: term < 2})
 		batch.AddOutage(&fleetapi.Outage{Period: seen, Site: "Quay", Fault: "down"})
-		g.write(0, batch, time.Hour)
+		g.write(0, batch, 59*time.Minute)
 	}
 	found, err := g.voters[0].Outages(t.Context(), fleetapi.Search{Period: fleetapi.Period{From: newYear, To: newYear.Add(30 * time.Minute)}})
 	require.NoError(t, err)

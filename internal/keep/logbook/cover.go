@@ -72,11 +72,11 @@ func (c cover) bounds() (from, to int64) {
 }
 
 // gaps gives the parts of a period for which nobody recorded. Each begins early by lead, unless that is before the period.
-func (c cover) gaps(from, to int64, lead time.Duration) []fleetapi.Period {
-	gaps := []fleetapi.Period{}
+func (c cover) gaps(from, to int64, lead time.Duration) []fleetapi.Gap {
+	gaps := []fleetapi.Gap{}
 	add := func(begins, ends int64) {
 		if begins, ends = max(begins, from), min(ends, to); begins < ends {
-			gaps = append(gaps, periodOf(begins, ends))
+			gaps = append(gaps, fleetapi.Gap{Period: periodOf(begins, ends)})
 		}
 	}
 	begins, times := from, c.times()

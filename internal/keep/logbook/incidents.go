@@ -32,7 +32,7 @@ func compareParts(a, b *part) int {
 
 // Incidents gives those that began in the period, in order of time. A limit keeps the latest, counted by their reports.
 func (b *Book) Incidents(ctx context.Context, s fleetapi.Search) (fleetapi.History[fleetapi.Incident], error) {
-	return ask(ctx, b, s, time.Millisecond, lostLead, func(q *question) ([]fleetapi.Incident, bool, error) {
+	return ask(ctx, b, s, ofIncidents, func(q *question) ([]fleetapi.Incident, bool, error) {
 		var mu sync.Mutex
 		var parts []*part
 		var since atomic.Int64 // It rises once there are enough later ones.
@@ -155,10 +155,10 @@ func joinParts(parts []*part) (incidents []fleetapi.Incident) {
 
 // Outages gives those that overlap the period, in order of time, each to its end. A limit keeps the latest.
 func (b *Book) Outages(ctx context.Context, s fleetapi.Search) (fleetapi.History[fleetapi.Outage], error) {
-	return ask(ctx, b, s, time.Millisecond, 0, func(q *question) ([]fleetapi.Outage, bool, error) {
+	return ask(ctx, b, s, ofOutages, func(q *question) ([]fleetapi.Outage, bool, error) {
 		until := q.to + sameOutage.Milliseconds()
 		parts, err := q.outageParts(ctx, q.from-sameOutage.Milliseconds(), until, func(o *outage) bool { return matches(q.Site, o.site) })
-		outages := joinOutages(parts)
+		outages := q.joinOutages(parts)
 		unended, since := map[faultAt]bool{}, int64(math.MaxInt64)
 		for _, o := range outages {
 			if o.lasts && o.to >= q.to {
@@ -167,7 +167,7 @@ func (b *Book) Outages(ctx context.Context, s fleetapi.Search) (fleetapi.History
 		}
 		if err == nil && len(unended) > 0 { // Later leaders have the rest of them.
 			parts, err = q.outageParts(ctx, since, math.MaxInt64, func(o *outage) bool { return o.from >= until && unended[o.faultAt] })
-			outages = joinOutages(append(outages, parts...))
+			outages = q.joinOutages(append(outages, parts...))
 		}
 		outages = slices.DeleteFunc(outages, func(o *outage) bool { return o.from >= q.to || o.to < q.from })
 		spare := max(len(outages)-q.limit(), 0)
@@ -235,13 +235,15 @@ func distinctOutages(parts []*outage) []*outage {
 	return slices.CompactFunc(parts, func(a, b *outage) bool { return a.from == b.from && a.faultAt == b.faultAt })
 }
 
-// joinOutages takes them in order of time, and joins one that a leader never saw end to what the next leader found.
-func joinOutages(parts []*outage) []*outage {
+// joinOutages takes them in order of time, and joins one that a leader never saw end to what the next leader found from the
+// start. If anybody has recorded a time between the two, the site was not known to have the fault then.
+func (q *question) joinOutages(parts []*outage) []*outage {
+	const slack = 1000 // ms
 	unended := map[faultAt]*outage{}
 	return slices.DeleteFunc(parts, func(p *outage) (isJoined bool) {
 		whole := unended[p.faultAt]
 		switch {
-		case whole == nil || p.from-whole.to > sameOutage.Milliseconds():
+		case whole == nil || p.from-whole.to > sameOutage.Milliseconds() || q.recorded.shared(cover{{From: whole.to, To: p.from}}) > slack:
 			whole = p
 		case p.to > whole.to:
 			whole.to, whole.lasts = p.to, p.lasts

@@ -24,6 +24,7 @@ type Peer interface {
 	List(ctx context.Context) (Listing, error)
 	// Fetch reads at most so many bytes.
 	Fetch(ctx context.Context, name string, most int64) ([]byte, error)
+	Give(ctx context.Context, name string, data []byte) error
 }
 
 // List answers a peer, from memory.
@@ -39,6 +40,36 @@ func (b *Book) Fetch(ctx context.Context, name string) ([]byte, error) {
 		return nil, fs.ErrNotExist
 	}
 	return b.folder.read(ctx, f)
+}
+
+// Give takes a file from a peer that is stopping.
+func (b *Book) Give(ctx context.Context, name string, data []byte) error {
+	if b.IsOff() {
+		return ErrOff
+	}
+	return b.folder.put(ctx, name, data)
+}
+
+// handOver gives each peer the files that this node has written, and that none was known to have. They would ask too late.
+func (b *Book) handOver(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, lastWait)
+	defer cancel()
+	files, _ := b.folder.chosen()
+	b.mu.Lock()
+	files = slices.DeleteFunc(files, func(f *file) bool { return f.checked.IsZero() || b.copied.shared(f.Cover) == f.Cover.length() })
+	b.mu.Unlock()
+	var giving sync.WaitGroup
+	defer giving.Wait()
+	for _, peer := range b.config.Peers {
+		giving.Go(func() {
+			for _, f := range files {
+				data, err := b.folder.read(ctx, f)
+				if err != nil || peer.Give(ctx, f.name, data) != nil {
+					return // It gets them when this node is back.
+				}
+			}
+		})
+	}
 }
 
 // gather copies what the peers that answer have and this node lacks, the latest first, and reports whether it has all that now.
@@ -112,8 +143,13 @@ func (b *Book) askPeers(ctx context.Context) []Listing {
 	asking.Wait()
 	b.mu.Lock()
 	defer b.mu.Unlock()
+	var copied cover
 	for i, peer := range b.config.Peers {
 		b.theirs[peer.Name()] = listings[i].Problem
+		for _, e := range listings[i].Files {
+			copied = append(copied, e.Cover...)
+		}
 	}
+	b.copied = copied.with(nil)
 	return listings
 }

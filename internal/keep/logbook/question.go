@@ -22,20 +22,39 @@ const (
 	mostReaders = 4
 	// mostAttempts covers a merge that takes a file away, and some damage. Each failure leaves out a file.
 	mostAttempts = 8
-	// lostLead is how long before a gap a leader may have been told of an incident, or not yet, and lost it.
-	lostLead = time.Minute
+	// LostLead is how long before a gap an incident is named as missing. A leader confirms an older one only once it is saved.
+	LostLead = time.Minute
+	// servedLead is how long before a gap the sites' last bytes may not have been heard of: a beat, and a leader's time to find
+	// that it has been cut off.
+	servedLead = 6 * time.Second
+)
+
+// A subject is what one kind of question has in common.
+type subject struct {
+	// Its period begins on a whole unit, and each gap early by lead.
+	unit, lead time.Duration
+	lacks      []string
+}
+
+var (
+	ofIncidents = &subject{time.Millisecond, LostLead, []string{OfReports}}
+	ofOutages   = &subject{time.Millisecond, 0, nil}
+	ofGroups    = &subject{time.Hour, 0, []string{OfReports, OfSums}}
+	ofSites     = &subject{time.Hour, servedLead, []string{OfReports, OfSums, OfServed}}
 )
 
 // A question is one attempt at an answer, from the files that there were at its start.
 type question struct {
 	folder *folder
 	files  []*file
+	// recorded has the times that they cover.
+	recorded cover
 	fleetapi.Search
 	from, to int64
 }
 
 // ask gives what read finds, with what is missing. s.To must be no later than the writer's last batch.
-func ask[Row any](ctx context.Context, b *Book, s fleetapi.Search, unit, lead time.Duration, read func(*question) ([]Row, bool, error)) (h fleetapi.History[Row], err error) {
+func ask[Row any](ctx context.Context, b *Book, s fleetapi.Search, of *subject, read func(*question) ([]Row, bool, error)) (h fleetapi.History[Row], err error) {
 	if b.IsOff() {
 		return h, ErrOff
 	}
@@ -52,20 +71,23 @@ func ask[Row any](ctx context.Context, b *Book, s fleetapi.Search, unit, lead ti
 	}
 	for range mostAttempts {
 		files, covered := b.folder.chosen()
-		q := &question{folder: b.folder, files: files, Search: s, from: s.From.UnixMilli(), to: s.To.UnixMilli()}
+		q := &question{folder: b.folder, files: files, recorded: covered.times(), Search: s, from: s.From.UnixMilli(), to: s.To.UnixMilli()}
 		if s.From.IsZero() {
 			q.from, _ = covered.bounds()
 		}
 		if len(covered) == 0 && s.From.IsZero() {
 			q.from = q.to - b.config.Keep.Milliseconds()
 		}
-		q.from = floorTo(min(q.from, q.to), unit)
-		h = fleetapi.History[Row]{Period: periodOf(q.from, q.to), Missing: covered.gaps(q.from, q.to, lead)}
+		q.from = floorTo(min(q.from, q.to), of.unit)
+		h = fleetapi.History[Row]{Period: periodOf(q.from, q.to), Missing: covered.gaps(q.from, q.to, of.lead)}
 		h.Rows, h.More, err = read(q)
 		if h.Rows == nil {
 			h.Rows = []Row{}
 		}
-		if lead > 0 {
+		if err == nil && of.lacks != nil {
+			h.Missing, err = q.withLacks(ctx, h.Missing, of.lacks)
+		}
+		if of == ofIncidents {
 			h.LeftOut = q.leftOut()
 		}
 		if err == nil || errors.Is(err, ErrTooMany) || ctx.Err() != nil {

@@ -158,7 +158,7 @@ func (t total) hour() time.Time {
 
 // Sites gives them by a rank that must be known, or by hour and name. For all sums, s.To must be a whole hour or the present.
 func (b *Book) Sites(ctx context.Context, s fleetapi.Search) (fleetapi.History[fleetapi.SiteSums], error) {
-	return ask(ctx, b, s, time.Hour, 0, func(q *question) ([]fleetapi.SiteSums, bool, error) {
+	return ask(ctx, b, s, ofSites, func(q *question) ([]fleetapi.SiteSums, bool, error) {
 		found, err := q.sumByHourOrAll(ctx, siteTable, q.Site, byName)
 		if err != nil {
 			return nil, false, err
@@ -207,7 +207,7 @@ func (b *Book) Vehicles(ctx context.Context, s fleetapi.Search) (fleetapi.Histor
 }
 
 func (b *Book) groups(ctx context.Context, s fleetapi.Search, of *table, name string) (fleetapi.History[fleetapi.GroupSums], error) {
-	return ask(ctx, b, s, time.Hour, 0, func(q *question) ([]fleetapi.GroupSums, bool, error) {
+	return ask(ctx, b, s, ofGroups, func(q *question) ([]fleetapi.GroupSums, bool, error) {
 		found, err := q.sumByHourOrAll(ctx, of, name, stalledSum)
 		if err != nil {
 			return nil, false, err
@@ -229,7 +229,7 @@ func (b *Book) groups(ctx context.Context, s fleetapi.Search, of *table, name st
 
 // Cellular gives each month's vehicles, those that spent most first.
 func (b *Book) Cellular(ctx context.Context, s fleetapi.Search) (fleetapi.History[fleetapi.CellularSum], error) {
-	return ask(ctx, b, s, time.Hour, 0, func(q *question) ([]fleetapi.CellularSum, bool, error) {
+	return ask(ctx, b, s, ofGroups, func(q *question) ([]fleetapi.CellularSum, bool, error) {
 		monthOf := func(hour int64) int64 {
 			year, month, _ := timeOf(hour).Date()
 			return time.Date(year, month, 1, 0, 0, 0, 0, time.UTC).UnixMilli()

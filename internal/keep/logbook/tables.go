@@ -140,13 +140,16 @@ var siteColumns = [siteSumCount]column{
 	sitePlayed: tenths("played"), siteStalled: tenths("stalled"), siteLost: tenths("lost"),
 }
 
-// The columns of incidents, and then of outages.
+// The columns of incidents, of outages, and of lacks.
 const (
 	incidentVehicle, incidentLine, incidentSite, incidentNext, incidentKind, incidentCause, incidentCellular = 0, 1, 2, 3, 4, 5, 6
 	incidentFrom, incidentLasted, incidentCount, incidentWait, incidentLon, incidentLat, incidentMark        = 0, 1, 2, 3, 4, 5, 6
 
 	outageSite, outageFault           = 0, 1
 	outageFrom, outageTo, outageLasts = 0, 1, 2
+
+	lackOf, lackSite, lackVehicle, lackLine = 0, 1, 2, 3
+	lackFrom, lackTo                        = 0, 1
 )
 
 var (
@@ -162,7 +165,8 @@ var (
 	outageTable = newTable(table{
 		name: "outages", texts: []string{"site", "fault"}, numbers: []column{moment("from"), moment("to"), count("lasts")}, fold: prolongOutage,
 	})
-	tables = []*table{siteTable, lineTable, vehicleTable, incidentTable, incidentsByLine, incidentsBySite, outageTable}
+	lackTable = newTable(table{name: "lacks", texts: []string{"of", "site", "vehicle", "line"}, numbers: []column{moment("from"), moment("to")}})
+	tables    = []*table{siteTable, lineTable, vehicleTable, incidentTable, incidentsByLine, incidentsBySite, outageTable, lackTable}
 )
 
 func prolongOutage(into *block, at int, from *block, row int) bool {
@@ -176,8 +180,11 @@ func prolongOutage(into *block, at int, from *block, row int) bool {
 
 // lastTimes gives the column by which a row still matters to a period.
 func (t *table) lastTimes(b *block) []int64 {
-	if t == outageTable {
+	switch t {
+	case outageTable:
 		return b.numbers[outageTo]
+	case lackTable:
+		return b.numbers[lackTo]
 	}
 	return b.numbers[0]
 }

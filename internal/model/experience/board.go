@@ -20,7 +20,7 @@ type Board struct {
 	// Excessive has those that have lately reported far more than could have happened, as of the last Review.
 	Excessive []Source
 
-	seats           seats
+	seats, backlog  seats
 	names           names
 	heard           heardIDs
 	fleet           window
@@ -42,7 +42,10 @@ type Group struct {
 
 // NewBoard returns a board with nothing reported.
 func NewBoard() *Board {
-	return &Board{seats: seats{}, names: newNames(), faults: faults{}, lines: map[string]*Group{}, vehicles: map[string]*Group{}}
+	return &Board{
+		seats: newSeats(firstSeconds, WindowSeconds), backlog: newSeats(backlogSeconds, backlogSeconds),
+		names: newNames(), faults: faults{}, lines: map[string]*Group{}, vehicles: map[string]*Group{},
+	}
 }
 
 // Heard is what counts of a report.
@@ -53,12 +56,14 @@ type Heard struct {
 	Incidents []Dated
 	// LeftOut counts the incidents beyond what their source may tell of.
 	LeftOut int
+	// IsCut marks a part of a backlog that was too long to count in full.
+	IsCut bool
 }
 
 // Hear takes a report that is Tidy, unless it has had that one. It counts as far as it could have happened, and loses a name
 // that is one too many.
 func (b *Board) Hear(now float64, r *Report) (heard Heard, isNew bool) {
-	if r.ID != 0 && !b.heard.add(r.ID) {
+	if !b.heard.add(now, r.ID) {
 		return heard, false
 	}
 	r.Vehicle, r.Line = b.names.admit(now, r.Vehicle, r.From), b.names.admit(now, r.Line, r.From)
@@ -66,7 +71,11 @@ func (b *Board) Hear(now float64, r *Report) (heard Heard, isNew bool) {
 	for figure, value := range r.Figures {
 		figures[figure] = float64(value)
 	}
-	share := b.seats.admit(now, r, &figures)
+	seats, isBacklog := b.seats, r.Age > backlogAge
+	if isBacklog {
+		seats = b.backlog
+	}
+	share := seats.admit(now, r, &figures)
 	for figure := range figures {
 		figures[figure] *= share
 	}
@@ -75,11 +84,21 @@ func (b *Board) Hear(now float64, r *Report) (heard Heard, isNew bool) {
 	for figure, value := range figures {
 		b.Total[figure] += value
 	}
-	b.fleet.add(now, &figures)
-	since := b.tellsSince(now, r.Vehicle, &figures)
+	if r.Age < WindowSeconds && !r.IsLoss {
+		b.addToWindows(now, r, &figures, passes)
+	}
+	incidents := date(now, r, share)
+	kept := seats.admitIncidents(now, r, len(incidents), share)
+	return Heard{figures, passes, incidents[:kept], len(incidents) - kept, isBacklog && (share < 1 || kept < len(incidents))}, true
+}
+
+// addToWindows takes a report of the last few minutes.
+func (b *Board) addToWindows(now float64, r *Report, figures *Figures, passes []Pass) {
+	b.fleet.add(now, figures)
+	since := b.tellsSince(now, r.Vehicle, figures)
 	hear := func(g *Group, mostSites int) {
 		g.heard = now
-		g.figures.add(now, &figures)
+		g.figures.add(now, figures)
 		for _, pass := range passes {
 			g.pass(b.faults, pass.AP, since, now, mostSites)
 		}
@@ -96,9 +115,6 @@ func (b *Board) Hear(now float64, r *Report) (heard Heard, isNew bool) {
 			vehicle.cappedUntil = now + WindowSeconds
 		}
 	}
-	incidents := date(now, r, passes, share)
-	kept := b.seats.admitIncidents(now, r, len(incidents), share)
-	return Heard{figures, passes, incidents[:kept], len(incidents) - kept}, true
 }
 
 // groupOf gives nil for no name, or if there is no room for another.
@@ -124,7 +140,7 @@ func (b *Board) Review(now float64) {
 	maps.DeleteFunc(b.lines, silent)
 	maps.DeleteFunc(b.vehicles, silent)
 	b.Excessive = b.seats.review(now)
-	for _, way := range b.names.review(now) {
+	for _, way := range append(b.backlog.review(now), b.names.review(now)...) {
 		if !slices.Contains(b.Excessive, way) {
 			b.Excessive = append(b.Excessive, way)
 		}

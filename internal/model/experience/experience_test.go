@@ -5,6 +5,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -25,7 +26,7 @@ func newStreet() *street {
 func (s *street) trips(n int, routed bool, passes ...Pass) {
 	for range n {
 		s.now += 10
-		s.Hear(s.now, &Report{Vehicle: fmt.Sprint(s.now), Line: "7", Routed: routed, Passes: append([]Pass{{AP: NoAP}}, passes...)})
+		s.hearNew(s.now, &Report{Vehicle: fmt.Sprint(s.now), Line: "7", Routed: routed, Passes: append([]Pass{{AP: NoAP}}, passes...)})
 	}
 	s.Review(s.now)
 }
@@ -44,7 +45,7 @@ func TestADeadRadioIsQuietUntilSomeoneJoins(t *testing.T) {
 	s.NoteFaults(s.now, make([]Finding, 3))
 	require.Equal(t, []Suspect{{AP: 1, Fault: Quiet}}, s.Suspects(s.now, s.Lines()["7"]))
 
-	s.Hear(s.now, &Report{Passes: []Pass{joined(1)}}) // It joined before its last report.
+	s.hearNew(s.now, &Report{Passes: []Pass{joined(1)}}) // It joined before its last report.
 	s.Review(s.now + 3600)
 	require.Equal(t, Quiet, s.Radios.Fault(1))
 	s.trips(1, true, joined(1))
@@ -63,7 +64,7 @@ func TestOneVehiclesTabletsAreOneWitness(t *testing.T) {
 	s := newStreet()
 	s.trips(50, true, joined(1))
 	for range 8 {
-		s.Hear(s.now, &Report{Vehicle: "bus", Passes: []Pass{joined(0), missed(1)}})
+		s.hearNew(s.now, &Report{Vehicle: "bus", Passes: []Pass{joined(0), missed(1)}})
 	}
 	require.Empty(t, s.Radios.Fault(1))
 }
@@ -72,7 +73,7 @@ func TestASiteThatIsOftenMissedIsNotQuiet(t *testing.T) {
 	for _, share := range []float64{0.01, 0.1, 0.3, 0.6} {
 		s, rng := newStreet(), rand.New(rand.NewPCG(1, 1))
 		for trip := range 5000 {
-			s.Hear(float64(trip), &Report{Passes: []Pass{{AP: NoAP}, {AP: 1, Missed: rng.Float64() < share}}})
+			s.hearNew(float64(trip), &Report{Passes: []Pass{{AP: NoAP}, {AP: 1, Missed: rng.Float64() < share}}})
 			require.Empty(t, s.Radios.Fault(1), "trip %d, with %g missed", trip, share)
 		}
 	}
@@ -92,7 +93,7 @@ func TestASlowRadioIsOneThatEveryTabletFindsSlow(t *testing.T) {
 
 func TestFiguresLeaveTheWindowAndStayInTheTotal(t *testing.T) {
 	b := NewBoard()
-	b.Hear(1000, &Report{Vehicle: "bus", Line: "7", Figures: map[Figure]float32{PlayedSeconds: 90, StalledSeconds: 10}})
+	b.hearNew(1000, &Report{Vehicle: "bus", Line: "7", Figures: map[Figure]float32{PlayedSeconds: 90, StalledSeconds: 10}})
 	line := b.Lines()["7"].Figures(1200)
 	require.InDelta(t, 0.1, line.StallShare(), 1e-9)
 	b.Review(1001 + WindowSeconds)
@@ -129,11 +130,11 @@ func BenchmarkCity(b *testing.B) {
 			Vehicle: fmt.Sprint("bus ", i), Line: fmt.Sprint(i % 300), Passes: []Pass{joined(at), gave(at+1, 5e6)},
 			Figures: map[Figure]float32{PlayedSeconds: 15, InRung(0): 15, WatchedBytes: 1e7, Joins: 1},
 		}
-		board.Hear(1000, &reports[i])
+		board.hearNew(1000, &reports[i])
 	}
 	b.Run("report", func(b *testing.B) {
 		for i := 0; b.Loop(); i++ {
-			board.Hear(1000, &reports[i%len(reports)])
+			board.hearNew(1000, &reports[i%len(reports)])
 		}
 	})
 	b.Run("review", func(b *testing.B) {
@@ -141,4 +142,12 @@ func BenchmarkCity(b *testing.B) {
 			board.Review(1000)
 		}
 	})
+}
+
+var lastID atomic.Uint64
+
+// hearNew gives a report an ID of its own.
+func (b *Board) hearNew(now float64, r *Report) (Heard, bool) {
+	r.ID = lastID.Add(1)
+	return b.Hear(now, r)
 }

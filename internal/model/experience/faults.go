@@ -97,16 +97,21 @@ type Finding struct {
 
 // NoteFaults takes each site's finding as of now, and adds what is known of its radio. Call it every few seconds.
 func (b *Board) NoteFaults(now float64, found []Finding) {
-	for i, finding := range found {
-		ap, fault := int32(i), finding.Fault
-		if fault == Down || fault == Away {
-			b.Radios.Excuse(ap)
-		} else {
-			fault = cmp.Or(b.Radios.Fault(ap), fault)
-		}
-		if fault != "" || finding.Full != "" || b.faults[ap] != nil {
-			b.faults.note(now, ap, fault, finding.Full)
-		}
+	for ap, finding := range found {
+		b.NoteFault(now, int32(ap), finding)
+	}
+}
+
+// NoteFault is NoteFaults for one site.
+func (b *Board) NoteFault(now float64, ap int32, finding Finding) {
+	fault := finding.Fault
+	if fault == Down || fault == Away {
+		b.Radios.Excuse(ap)
+	} else {
+		fault = cmp.Or(b.Radios.Fault(ap), fault)
+	}
+	if fault != "" || finding.Full != "" || b.faults[ap] != nil {
+		b.faults.note(now, ap, fault, finding.Full)
 	}
 }
 

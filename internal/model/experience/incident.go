@@ -36,7 +36,7 @@ type Cellular uint8
 
 // The states of cellular.
 const (
-	Untold  Cellular = iota // the tablet is of a release that does not say
+	Untold  Cellular = iota // the tablet has only just started
 	Absent                  // it has none
 	Capped                  // the month's is spent
 	Silent                  // nothing came
@@ -51,8 +51,8 @@ const (
 	MaxIncidents = 16
 	// LongestIncident is the seconds after which a tablet begins another, so that each is found near its time.
 	LongestIncident = 300
-	// mostAge is a day. A report or an incident that claims to be older counts as that old.
-	mostAge = 24 * 3600
+	// mostAge is a month. A report or an incident that claims to be older counts as that old.
+	mostAge = 30 * 24 * 3600
 )
 
 // An Incident is what a vehicle's passengers suffered of one kind, in one place.
@@ -89,7 +89,7 @@ func (r *Report) Depart(now float64) { r.Age = float32(max(now-r.made, 0)) }
 
 // tidyIncidents leaves no more in them than the report's figures have.
 func (r *Report) tidyIncidents() {
-	r.Age = within(r.Age, mostAge)
+	r.Age, r.Covers = within(r.Age, mostAge), within(r.Covers, mostAge)
 	var left Figures
 	for figure, value := range r.Figures {
 		left[figure] = float64(value)
@@ -123,54 +123,23 @@ func within(v, most float32) float32 {
 	return 0
 }
 
-// impliedIncidents stands in for those of a tablet that tells only figures. They are put at the report's end.
-func impliedIncidents(r *Report, passes []Pass) (implied []Incident) {
-	place := Place{Last: NoAP, Next: NoAP, Missed: NoAP}
-	for i, pass := range passes {
-		switch {
-		case pass.Missed:
-			place.Missed = pass.AP
-		case i == len(passes)-1 && place.Last != NoAP: // It has only just got there.
-			place.Next = pass.AP
-		default:
-			place.Last = pass.AP
-		}
-	}
-	for kind := range kindCount {
-		count, seconds := kind.figures()
-		i := Incident{Kind: kind, Count: r.Figures[count], Seconds: r.Figures[seconds], Place: place}
-		if i.Count > 0 || kind == Stall && i.Seconds > 0 {
-			i.Lasted = min(i.Seconds/max(i.Count, 1), LongestIncident)
-			i.Before = i.Lasted
-			implied = append(implied, i)
-		}
-	}
-	return implied
-}
-
 // A Dated is an incident on the board's clock.
 type Dated struct {
 	Incident
 	Vehicle, Line string
 	From, To      float64
-	// Mark is the same for each copy of it, and 0 if its report has no ID. It does not show which reports are one tablet's.
+	// Mark is the same for each copy of it. It does not show which reports are one tablet's.
 	Mark uint32
 }
 
 // date gives a report's incidents, of whose figures a share could have happened.
-func date(now float64, r *Report, passes []Pass, share float64) (dated []Dated) {
-	incidents := r.Incidents
-	if len(incidents) == 0 {
-		incidents = impliedIncidents(r, passes)
-	}
-	for n, i := range incidents {
+func date(now float64, r *Report, share float64) (dated []Dated) {
+	for n, i := range r.Incidents {
 		i.Count = float32(math.Ceil(float64(i.Count) * share))
 		i.Seconds = min(i.Seconds*float32(share), (i.Lasted+1)*viewing.MostSeats)
 		d := Dated{Incident: i, Vehicle: r.Vehicle, Line: r.Line, From: now - float64(r.Age) - float64(i.Before)}
 		d.To = d.From + float64(i.Lasted)
-		if r.ID != 0 {
-			d.Mark = uint32(draw.Seed(r.ID).Item(n)) | 1
-		}
+		d.Mark = uint32(draw.Seed(r.ID).Item(n)) | 1
 		dated = append(dated, d)
 	}
 	return dated

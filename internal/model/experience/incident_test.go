@@ -67,16 +67,6 @@ func TestALateReportsIncidentsKeepTheirTime(t *testing.T) {
 	require.False(t, isNew)
 }
 
-func TestAnEarlierReleasesFiguresImplyIncidents(t *testing.T) {
-	s := newStreet()
-	s.trips(5, false, joined(0), joined(1), joined(2))
-	heard, _ := s.Hear(1000, &Report{Passes: []Pass{joined(0), joined(2)}, Figures: map[Figure]float32{Stalls: 1, StalledSeconds: 30, Starts: 1, StartSeconds: 1}})
-	require.Len(t, heard.Incidents, 1)
-	require.Equal(t, Dated{
-		Incident: Incident{Kind: Stall, Before: 30, Lasted: 30, Count: 1, Seconds: 30, Place: Place{Last: 0, Next: 2, Missed: 1}}, From: 970, To: 1000,
-	}, heard.Incidents[0])
-}
-
 func TestAFaultyTabletsIncidentsAreBounded(t *testing.T) {
 	nan, board := float32(math.NaN()), NewBoard()
 	wild := []Incident{{Kind: 9, Count: 1}, {Cellular: 9, Count: 1}, {Before: nan, Lasted: nan, Count: nan, Seconds: -1}, {Before: 1e30, Lasted: 1e30, Count: 1, Seconds: 1e30}}
@@ -86,7 +76,7 @@ func TestAFaultyTabletsIncidentsAreBounded(t *testing.T) {
 	for n := range 10 * hour {
 		r := &Report{Vehicle: "bus", Age: nan, Figures: map[Figure]float32{Stalls: 1e9, StalledSeconds: 1e9}, Incidents: slices.Repeat(wild, 100)}
 		r.Tidy()
-		heard, _ := board.Hear(1e6+float64(n)/10, r)
+		heard, _ := board.hearNew(1e6+float64(n)/10, r)
 		kept, leftOut = kept+len(heard.Incidents), leftOut+heard.LeftOut
 		for _, i := range heard.Incidents {
 			require.GreaterOrEqual(t, i.From, 1e6-2.0*mostAge)

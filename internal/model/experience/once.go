@@ -17,12 +17,22 @@ func NextID(last, random uint64) uint64 {
 }
 
 // heardIDs has a bit for each report, by series.
-type heardIDs struct{ latest, earlier map[uint64]uint64 }
+type heardIDs struct {
+	latest, earlier map[uint64]uint64
+	// latestFrom and earlierFrom are when each was begun.
+	latestFrom, earlierFrom float64
+}
+
+// Remembers reports whether the board still knows each report that it has heard since a time.
+func (b *Board) Remembers(since float64) bool { return since >= b.heard.earlierFrom }
 
 // add reports whether an ID is new.
-func (h *heardIDs) add(id uint64) bool {
-	if h.latest == nil || len(h.latest) >= mostSeries {
-		h.earlier, h.latest = h.latest, map[uint64]uint64{}
+func (h *heardIDs) add(now float64, id uint64) bool {
+	if h.latest == nil {
+		h.latest = map[uint64]uint64{}
+	}
+	if len(h.latest) >= mostSeries {
+		*h = heardIDs{latest: map[uint64]uint64{}, earlier: h.latest, latestFrom: now, earlierFrom: h.latestFrom}
 	}
 	series, bit := id/seriesLength, uint64(1)<<(id%seriesLength)
 	had := h.latest[series] | h.earlier[series]

@@ -5,6 +5,7 @@
 package experience
 
 import (
+	"cmp"
 	"fmt"
 	"strings"
 	"unicode"
@@ -97,15 +98,39 @@ type Report struct {
 	Routed bool `cbor:"6,keyasint,omitempty"`
 	// Capped says that it has spent its month's cellular.
 	Capped bool `cbor:"7,keyasint,omitempty"`
-	// ID lets a report be sent again, and count once. NextID gives it. An earlier release's reports have 0.
+	// ID lets a report be sent again, and count once. NextID gives it.
 	ID uint64 `cbor:"8,keyasint,omitempty"`
 	// From names the way by which it reached the origin. The node that takes it in sets that, whatever it had.
 	From string `cbor:"9,keyasint,omitempty"`
-	// Incidents say when and where the stalls, slow starts and failures of Figures were. An earlier release has none.
+	// Incidents say when and where the stalls, slow starts and failures of Figures were.
 	Incidents []Incident `cbor:"10,keyasint,omitempty"`
 	// Age is the seconds since it was made, as it is sent. While it waits, made has that on the holder's clock.
 	Age  float32 `cbor:"11,keyasint,omitzero"`
 	made float64
+	// Covers is how many seconds before that it tells of. Release 6 does not say.
+	Covers float32 `cbor:"12,keyasint,omitzero"`
+	// IsLoss marks an access point's word that it had no room for the reports of that time.
+	IsLoss bool `cbor:"13,keyasint,omitzero"`
+}
+
+// usualCover is the longest time between the reports of a tablet that is heard.
+const usualCover = 60
+
+// Period gives the time that it tells of, if its Age is as of now.
+func (r *Report) Period(now float64) (from, to float64) {
+	covers := cmp.Or(r.Covers, usualCover)
+	for _, i := range r.Incidents {
+		covers = max(covers, i.Before)
+	}
+	to = now - float64(r.Age)
+	return to - float64(covers), to
+}
+
+// A Custody is what an access point says of the reports that a tablet has given it, by their IDs. It has none of the others.
+type Custody struct {
+	// Counted are with the leader, and Waiting are kept until they are.
+	Counted []uint64 `cbor:"1,keyasint,omitempty"`
+	Waiting []uint64 `cbor:"2,keyasint,omitempty"`
 }
 
 // A Pass is one access point on a tablet's way.

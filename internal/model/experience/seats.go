@@ -13,6 +13,9 @@ const (
 	waySeats = 512
 	// firstSeconds is what each seat is credited with when it is first heard of. It is twice the longest time between a viewer's reports.
 	firstSeconds = 90
+	// A report that has waited for over backlogAge has a credit of its own, for backlogSeconds. So what a site or a tablet
+	// has kept while it was cut off counts in full, and takes nothing from the present.
+	backlogAge, backlogSeconds = firstSeconds / 2, 3600
 	// incidentRate is for each seat and second. A full vehicle may tell of three in each report, and of 18 at first.
 	incidentRate = 0.005
 	// excessSeconds is how much must have been left out for a source to be named. The backlog of a vehicle that was cut off is less.
@@ -33,8 +36,13 @@ func (f Figure) perSecond() float64 {
 // A Source is a vehicle, or else a Report's From.
 type Source struct{ Vehicle, From string }
 
-// seats has the credit of each source.
-type seats map[Source]*credit
+// seats has the credit of each source, which begins as first seconds' and grows to most seconds'.
+type seats struct {
+	credits     map[Source]*credit
+	first, most float64
+}
+
+func newSeats(first, most float64) seats { return seats{map[Source]*credit{}, first, most} }
 
 type credit struct {
 	// left is the seat-seconds that may still be reported at the time at, and excess those that have been left out.
@@ -80,28 +88,28 @@ func (s seats) admitIncidents(now float64, r *Report, claimed int, share float64
 
 // earn gives a credit that is not kept for a source with no name, or if there is no room for another.
 func (s seats) earn(now float64, of Source, count float64) *credit {
-	c := s[of]
+	c := s.credits[of]
 	if c == nil {
-		c = &credit{left: count * firstSeconds, incidents: count * firstSeconds * incidentRate, at: now}
+		c = &credit{left: count * s.first, incidents: count * s.first * incidentRate, at: now}
 	}
-	if of != (Source{}) && len(s) < 2*mostVehicles {
-		s[of] = c
+	if of != (Source{}) && len(s.credits) < 2*mostVehicles {
+		s.credits[of] = c
 	}
 	if now > c.exceededAt+WindowSeconds {
 		c.excess = 0
 	}
-	c.incidents = min(c.incidents+count*max(now-c.at, 0)*incidentRate, count*WindowSeconds*incidentRate)
-	c.left, c.at = min(c.left+count*max(now-c.at, 0), count*WindowSeconds), now
+	c.incidents = min(c.incidents+count*max(now-c.at, 0)*incidentRate, count*s.most*incidentRate)
+	c.left, c.at = min(c.left+count*max(now-c.at, 0), count*s.most), now
 	return c
 }
 
 // review forgets the sources that have fallen silent, and gives those that have reported far more than is possible.
 func (s seats) review(now float64) (excessive []Source) {
-	maps.DeleteFunc(s, func(of Source, c *credit) bool {
+	maps.DeleteFunc(s.credits, func(of Source, c *credit) bool {
 		if c.excess > excessSeconds && now <= c.exceededAt+WindowSeconds {
 			excessive = append(excessive, of)
 		}
-		return now > c.at+WindowSeconds
+		return now > c.at+s.most
 	})
 	return excessive
 }

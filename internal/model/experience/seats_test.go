@@ -19,7 +19,7 @@ func TestAFaultyTabletReportsNoMoreThanItsSeatsCouldHaveSeen(t *testing.T) {
 	} {
 		b := NewBoard()
 		for i := range 4200 {
-			b.Hear(1000+float64(i)/60, &Report{Vehicle: c.vehicle(i), From: "ap/north", Figures: map[Figure]float32{StalledSeconds: 3600, CellularBytes: 1e10}})
+			b.hearNew(1000+float64(i)/60, &Report{Vehicle: c.vehicle(i), From: "ap/north", Figures: map[Figure]float32{StalledSeconds: 3600, CellularBytes: 1e10}})
 		}
 		b.Review(1070)
 		require.LessOrEqual(t, b.Total[StalledSeconds], c.seats*(firstSeconds+70))
@@ -34,7 +34,7 @@ func TestFullVehiclesAtOneSiteCountInFull(t *testing.T) {
 	b, reports := NewBoard(), 0.0
 	for at := 1000.0; at < 4600; at += 15 {
 		for seat := range 10 * viewing.MostSeats {
-			b.Hear(at, &Report{Vehicle: fmt.Sprint(seat / viewing.MostSeats), From: "ap/north", Figures: map[Figure]float32{PlayedSeconds: 30, InRung(0): 30}})
+			b.hearNew(at, &Report{Vehicle: fmt.Sprint(seat / viewing.MostSeats), From: "ap/north", Figures: map[Figure]float32{PlayedSeconds: 30, InRung(0): 30}})
 			reports++
 		}
 		b.Review(at)
@@ -47,7 +47,7 @@ func TestATabletThatKeepsChangingItsNamesAddsFew(t *testing.T) {
 	const day = 24 * 3600
 	b, names := NewBoard(), map[string]bool{}
 	hear := func(at float64, r Report) Report {
-		b.Hear(at, &r)
+		b.hearNew(at, &r)
 		b.Review(at)
 		return r
 	}
@@ -67,4 +67,22 @@ func TestATabletThatKeepsChangingItsNamesAddsFew(t *testing.T) {
 	b.Review(2 * day)
 	require.Empty(t, b.names.heardAt)
 	require.Empty(t, b.names.ways)
+}
+
+func TestABacklogCountsInFullAndTakesNothingFromThePresent(t *testing.T) {
+	b := NewBoard()
+	hear := func(vehicle int, age float32) {
+		const seconds = 15 * viewing.MostSeats
+		heard, _ := b.hearNew(5000, &Report{
+			Vehicle: fmt.Sprint(vehicle), From: "ap/north", Age: age, Figures: map[Figure]float32{StalledSeconds: seconds, Stalls: 1}, Incidents: []Incident{{Count: 1}},
+		})
+		require.EqualValues(t, seconds, heard.Figures[StalledSeconds])
+		require.Len(t, heard.Incidents, 1)
+	}
+	for age := float32(1800); age >= 0; age -= 15 {
+		for vehicle := range 10 {
+			hear(vehicle, age)
+		}
+	}
+	require.InDelta(t, 10*viewing.MostSeats*WindowSeconds, b.Fleet(5000)[StalledSeconds], 1, "the figures have only the last minutes")
 }

@@ -16,7 +16,7 @@ func (s *street) live(seconds float64, fault Fault) {
 }
 
 func (s *street) tell(stalled float32, passes ...Pass) {
-	s.Hear(s.now, &Report{Vehicle: "bus", Line: "7", Routed: true, Passes: passes, Figures: map[Figure]float32{StalledSeconds: stalled}})
+	s.hearNew(s.now, &Report{Vehicle: "bus", Line: "7", Routed: true, Passes: passes, Figures: map[Figure]float32{StalledSeconds: stalled}})
 }
 
 func TestASuspectHasTheFaultOfTheTimeOfTheStall(t *testing.T) {
@@ -46,7 +46,7 @@ func TestASuspectHasTheFaultOfTheTimeOfTheStall(t *testing.T) {
 			s.live(60, Down)
 			s.live(120, "")
 			s.tell(0, joined(2))
-			s.Hear(s.now, &Report{
+			s.hearNew(s.now, &Report{
 				Vehicle: "bus", Line: "7", Routed: true, Passes: []Pass{joined(1), missed(0), joined(2)},
 				Figures: map[Figure]float32{PlayedSeconds: 160, StalledSeconds: 20},
 			})

@@ -88,6 +88,7 @@ type Agent struct {
 	heardAt   atomic.Pointer[time.Time]
 	fill      fillMeter
 	guides    *guideLine
+	reports   *reportQueue
 	// tried lists the nodes that have been left or drawn since a stream last worked. Run and awaitBetter use it in turn.
 	tried []string
 	// catchingUp guards caughtUpAt, and is held during CatchUp's call.
@@ -101,7 +102,6 @@ type Agent struct {
 	atlas    placement.Digest
 	contacts []contact
 	views    []apapi.View
-	reports  []experience.Report
 	checkIns []device.Contact
 }
 
@@ -127,7 +127,7 @@ func New(config Config) *Agent {
 	}
 	return &Agent{
 		config: config, directory: directory{origin: config.Origin, pages: map[int32]*page{}}, catchingUp: semaphore.NewWeighted(1),
-		list:    newListLine(config.List),
+		list: newListLine(config.List), reports: newReportQueue(),
 		changed: make(chan struct{}, 1), fill: fillMeter{since: time.Now()}, guides: newGuideLine(), inbox: inbox{filled: make(chan struct{}, 1)},
 		tables: tables{
 			folder: config.TableFolder, inMemory: config.OpenTable, busy: config.Busy,
@@ -171,16 +171,9 @@ func (a *Agent) Viewed(views ...apapi.View) {
 	a.views = append(a.views, views[:min(len(views), maxWaiting-len(a.views))]...)
 }
 
-// Reported passes on a tablet's report, unless that is nil. Without the origin, only the newest are kept.
-func (a *Agent) Reported(report *experience.Report) {
-	if report == nil {
-		return
-	}
-	report.Tidy()
-	report.Arrive(steadySeconds())
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	a.reports = append(a.reports[max(len(a.reports)-fleetapi.MaxObserved+1, 0):], *report)
+// Reported passes on a tablet's report, unless that is nil, and answers for that and for the earlier ones that are awaited.
+func (a *Agent) Reported(report *experience.Report, awaited []uint64) experience.Custody {
+	return a.reports.take(report, awaited)
 }
 
 // beat takes the next message from the station and from what waits.
@@ -200,10 +193,7 @@ func (a *Agent) beat() *fleetapi.Beat {
 	request := cmp.Or(a.want, a.missed, &tableRequest{})
 	beat.Want, beat.Bases = request.want, request.bases
 	a.missed = nil // The origin repeats no order while a table is wanted.
-	beat.Reports = next(&a.reports)
-	for i := range beat.Reports {
-		beat.Reports[i].Depart(steadySeconds())
-	}
+	beat.Reports = a.reports.due()
 	beat.CheckIns = next(&a.checkIns)
 	return &beat
 }
@@ -230,6 +220,7 @@ func (a *Agent) hear(news *fleetapi.News) error {
 	if news.Settings != nil {
 		a.config.Settings.Take(news.Settings)
 	}
+	a.reports.hear(news)
 	a.passOnHot(news)
 	a.inbox.put(news)
 	a.mu.Lock()

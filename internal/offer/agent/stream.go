@@ -62,6 +62,7 @@ func (a *Agent) Run(ctx context.Context) {
 	var beside sync.WaitGroup
 	defer beside.Wait()
 	beside.Go(func() { a.workOnDisk(ctx) })
+	beside.Go(func() { a.reports.watchForPauses(ctx) })
 	node, backoff, warned := a.home(), firstPause, false
 	for {
 		began := time.Now()
@@ -176,6 +177,7 @@ func (a *Agent) awaitBetter(ctx context.Context, node string) error {
 func (a *Agent) listen(node string, stream *fleetapi.Stream, rehoused chan<- struct{}) error {
 	defer a.guides.lose()
 	defer a.forgetStream()
+	defer a.reports.loseStream()
 	for {
 		var news fleetapi.News
 		if err := stream.Receive(maxNewsBytes, &news); err != nil {

@@ -13,6 +13,7 @@ import (
 	"velmora.example/roadside.git/internal/api/withhold"
 	"velmora.example/roadside.git/internal/media/chunk"
 	"velmora.example/roadside.git/internal/model/bidding"
+	"velmora.example/roadside.git/internal/model/experience"
 	"velmora.example/roadside.git/internal/model/placement"
 	"velmora.example/roadside.git/internal/offer/agent"
 )
@@ -49,10 +50,14 @@ func (g *greeter) hello(r *http.Request, h apapi.Hello) (apapi.Welcome, error) {
 	g.contacts.greet(r, h.Looks)
 	w.PulseMs = uint16(g.contacts.pulse().Milliseconds())
 	g.settings.greet(r, &h, &w)
+	var custody experience.Custody
 	g.upstream.withAgent(func(a *agent.Agent) {
 		a.Viewed(h.Views...)
-		a.Reported(h.Report)
+		custody = a.Reported(h.Report, h.Awaited)
 	})
+	if h.Report != nil || len(h.Awaited) > 0 {
+		w.Reports = &custody
+	}
 	if len(h.Looks) > 0 {
 		g.upstream.outOfTouch() // The test then has a start on the first request to relay.
 	}

@@ -1,6 +1,7 @@
 package ap
 
 import (
+	"math/rand/v2"
 	"time"
 
 	"velmora.example/roadside.git/internal/api/fleetapi"
@@ -24,11 +25,16 @@ type service struct {
 	inRange     recent.Presence[bidding.Tablet]
 	asked, late recent.Sum
 	byBackhaul  recent.Sum
+	// run and began say whose counters the origin is given.
+	run   uint64
+	began time.Time
 }
 
 func newService(c *core) *service {
 	return &service{
 		core:       c,
+		run:        max(rand.Uint64(), 1),
+		began:      time.Now(),
 		inRange:    recent.NewPresence[bidding.Tablet](inRangeSpan, inRangePatience),
 		asked:      recent.NewSum(outcomeSpan),
 		late:       recent.NewSum(outcomeSpan),
@@ -61,6 +67,7 @@ func (s *service) serviceAt(now float64) fleetapi.Service {
 		Tablets: float32(s.inRange.Mean(now)), Asked: float32(s.asked.Total(now)), Late: float32(s.late.Total(now)),
 		Radio: float32(radio), Backhaul: float32(backhaul), Packets: s.backhaul.packets.limited(), Link: s.sources.Own,
 		LateByBackhaul: float32(s.byBackhaul.Total(now)), Sent: hit + s.metrics.passed.Load(), Hit: hit,
+		Run: s.run, Uptime: time.Since(s.began).Seconds(),
 	}
 }
 

@@ -19,14 +19,14 @@ func TestAPastStallIsFoundInTheBrowsersZoneAndShownOnTheMap(t *testing.T) {
 		if r.URL.RawQuery != "line=17&limit=200&from=2030-01-07T12%3A30%3A00.000Z&to=2030-01-07T12%3A50%3A00.000Z" {
 			return found, wire.Errorf(http.StatusInternalServerError, "the history can't be read: %s", r.URL.RawQuery)
 		}
-		found.Missing = []fleetapi.Period{{From: stalled, To: stalled.Add(time.Minute)}}
+		found.Missing = []fleetapi.Gap{{Period: fleetapi.Period{From: stalled, To: stalled.Add(time.Minute)}}}
 		found.Rows = []fleetapi.Incident{{
-			Period: found.Missing[0], Kind: "stall", Vehicle: hostile, Line: "17", Seconds: 60, Cause: "no-signal", Site: "Quay", Next: hostile, Lon: 10.101, Lat: 50.1,
+			Period: found.Missing[0].Period, Kind: "stall", Vehicle: hostile, Line: "17", Seconds: 60, Cause: "no-signal", Site: "Quay", Next: hostile, Lon: 10.101, Lat: 50.1,
 		}}
 		return found, nil
 	}))
 	origin.mux.Handle(fleetapi.PathSiteHistory, wire.Query(wire.JSON, func(r *http.Request) (fleetapi.History[fleetapi.SiteSums], error) {
-		return fleetapi.History[fleetapi.SiteSums]{Missing: []fleetapi.Period{}, Rows: []fleetapi.SiteSums{{Name: r.URL.Query().Get("rank") + hostile, BackhaulWorth: 0.5}}}, nil
+		return fleetapi.History[fleetapi.SiteSums]{Missing: []fleetapi.Gap{}, Rows: []fleetapi.SiteSums{{Name: r.URL.Query().Get("rank") + hostile, BackhaulWorth: 0.5}}}, nil
 	}))
 	b := browsertest.Start(t, chromedp.Env("TZ=Asia/Kolkata"))
 	b.Do(chromedp.Navigate(startGateway(t, origin).URL()))

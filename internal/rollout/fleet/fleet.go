@@ -164,6 +164,7 @@ func (n *node) route() {
 	mux.Handle("POST "+pathUnconfirmed, guard.Require(wire.Endpoint(wire.CBOR, maxBeatBytes, n.serveUnconfirmed), trust.RoleOrigin))
 	mux.Handle("GET "+pathHistory, guard.Require(wire.Query(wire.CBOR, n.listHistory), trust.RoleOrigin))
 	mux.Handle("GET "+pathHistoryFile+"{name}", guard.Require(wire.Query(wire.CBOR, n.giveHistory), trust.RoleOrigin))
+	mux.Handle("PUT "+pathHistoryFile+"{name}", guard.Require(wire.Query(wire.CBOR, n.takeHistory), trust.RoleOrigin))
 	n.routeStaff()
 }
 

@@ -1,6 +1,7 @@
 package fleet
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"io/fs"
@@ -22,9 +23,10 @@ const DefaultHistoryDays = 90
 const (
 	// historyFolder is within a node's.
 	historyFolder = "history"
-	// Voters list their files at pathHistory, and give each at pathHistoryFile and its name.
+	// Voters list their files at pathHistory, and give or take each at pathHistoryFile and its name.
 	pathHistory, pathHistoryFile = "/peer/v1/history", "/peer/v1/history/"
-	maxListingBytes              = 16 << 20
+	// maxGivenBytes is several times a city's hour.
+	maxListingBytes, maxGivenBytes = 16 << 20, 64 << 20
 	// batchWait is how long a question waits for the last batch to be written, and questionWait for all.
 	batchWait, questionWait = 2 * time.Second, 25 * time.Second
 	// A question that ends within lateSeconds has the leader write its batch first, unless that is under freshSeconds old.
@@ -74,6 +76,26 @@ func (p historyPeer) Fetch(ctx context.Context, name string, most int64) (data [
 	return data, err
 }
 
+func (p historyPeer) Give(ctx context.Context, name string, data []byte) error {
+	request, err := http.NewRequestWithContext(ctx, http.MethodPut, p.host.URLOf(p.name)+pathHistoryFile+name, bytes.NewReader(data))
+	if err != nil {
+		return err
+	}
+	answer, err := p.host.PeerHTTP.Do(request) //nolint:bodyclose // Decode closes it.
+	if err != nil {
+		return err
+	}
+	return wire.CBOR.Decode(answer, maxListingBytes, nil)
+}
+
+func (n *node) takeHistory(r *http.Request) (done, error) {
+	data, err := wire.ReadAll(r.Body, r.ContentLength, maxGivenBytes)
+	if err == nil {
+		err = n.book.Give(r.Context(), r.PathValue("name"), data)
+	}
+	return done{}, historyFailure(err)
+}
+
 func (n *node) listHistory(*http.Request) (logbook.Listing, error) { return n.book.List(), nil }
 
 func (n *node) giveHistory(r *http.Request) ([]byte, error) {
@@ -98,14 +120,14 @@ func (t *term) recallOutages() {
 	sites, p := t.currentRoster(), t.passengers
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.recorder.recall(outages.Rows, sites)
+	p.recorder.recall(&outages, sites)
 }
 
 // recordedUntil gives the time up to which the book should have all, having the batch written if a question needs it.
 func (t *term) recordedUntil(ctx context.Context, wanted time.Time) time.Time {
 	sites, p := t.currentRoster(), t.passengers
 	p.mu.Lock()
-	r, at := p.recorder, now()
+	r, at := p.recorder, p.turns.tell(p.board, nil)
 	if at-r.began >= freshSeconds && (wanted.IsZero() || wanted.After(r.offset.timeOf(at-lateSeconds))) {
 		r.tick(at, sites)
 		r.cut(at, sites)

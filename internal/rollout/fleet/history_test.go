@@ -117,7 +117,7 @@ func TestAHistoryThatCannotBeWrittenCostsNothingElse(t *testing.T) {
 		require.Contains(t, status.State.Text, "the history of")
 		found, err := r.client.Incidents(ctx, fleetapi.Search{Period: fleetapi.Period{From: began}})
 		require.NoError(t, err)
-		require.Equal(t, []fleetapi.Period{found.Period}, found.Missing)
+		require.Equal(t, []fleetapi.Gap{{Period: found.Period}}, found.Missing)
 	})
 }
 
@@ -129,5 +129,30 @@ func TestAQuestionThatMakesNoSenseIsRefused(t *testing.T) {
 			err := r.Operator.Call(t.Context(), wire.JSON, http.MethodGet, fleetapi.PathSiteHistory+"?"+query, nil, nil)
 			require.Equal(t, http.StatusBadRequest, wire.Status(err), query)
 		}
+	})
+}
+
+func TestEveryOutageThatTheStatusShowsIsInTheHistory(t *testing.T) {
+	origintest.InVirtualTime(t, func(t *testing.T) {
+		r, names := newOrigin(t, 1, fleet.Config{}), []string{"a", "b", "c", "d", "e", "f", "g", "h", "i", "j", "k", "l"}
+		for i, name := range names {
+			require.NoError(t, r.client.Register(t.Context(), []fleetapi.Site{{Name: name, Lon: float64(i), Lat: 50}}))
+			r.enrol(name)
+		}
+		areUp := func(s *fleetapi.Status) bool { return s.Fleet.Up == len(names) }
+		r.await(areUp)
+		time.Sleep(20 * time.Second)
+		began := time.Now()
+		for i := range names {
+			time.Sleep(time.Duration(i) * time.Second / 3) // So they end all over the time between two looks.
+			r.sites[i].stop()
+			r.await(func(s *fleetapi.Status) bool { return s.Fleet.Down == 1 })
+			r.powerUp(i)
+			r.await(areUp)
+		}
+		time.Sleep(20 * time.Second)
+		found, err := r.client.Outages(t.Context(), fleetapi.Search{Period: fleetapi.Period{From: began, To: time.Now()}})
+		require.NoError(t, err)
+		require.Len(t, found.Rows, len(names))
 	})
 }

@@ -36,6 +36,8 @@ type hub struct {
 	servers     serverList
 	old         oldSites
 	mostStreams int
+	// stopped is closed with closed.
+	stopped chan struct{}
 
 	mu      sync.Mutex
 	desk    *rollout.Desk
@@ -52,7 +54,7 @@ type hub struct {
 func newHub(n *node, desk *rollout.Desk) *hub {
 	connections := wire.ServerLimits().Connections
 	return &hub{
-		node: n, desk: desk, answered: time.Now(), tables: newPackedTables(),
+		node: n, desk: desk, answered: time.Now(), tables: newPackedTables(), stopped: make(chan struct{}),
 		ordering: wire.NewGate(max(runtime.GOMAXPROCS(0)/2, 1), orderWait, func() {}),
 		streams:  map[int32]*stream{}, allowances: map[int32]allowance{}, mostStreams: connections - connections/spareOneIn,
 	}
@@ -138,6 +140,7 @@ func (o *hub) close() {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	o.closed = true
+	close(o.stopped)
 	for _, s := range o.streams {
 		s.end()
 	}

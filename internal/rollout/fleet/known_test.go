@@ -42,28 +42,3 @@ func TestKnownIssueALeaderWhoseBucketIsSilentIsSlowToGiveWay(t *testing.T) {
 	waited := time.Since(began)
 	known.Bug(t, waited < 10*time.Second, "another node led only after %v", waited.Round(time.Second))
 }
-
-func TestKnownIssueABriefOutageIsNotInTheHistory(t *testing.T) {
-	origintest.InVirtualTime(t, func(t *testing.T) {
-		r, names := newOrigin(t, 1, fleet.Config{}), []string{"a", "b", "c", "d", "e", "f", "g", "h", "i", "j", "k", "l"}
-		for i, name := range names {
-			require.NoError(t, r.client.Register(t.Context(), []fleetapi.Site{{Name: name, Lon: float64(i), Lat: 50}}))
-			r.enrol(name)
-		}
-		areUp := func(s *fleetapi.Status) bool { return s.Fleet.Up == len(names) }
-		r.await(areUp)
-		time.Sleep(20 * time.Second)
-		began := time.Now()
-		for i := range names {
-			time.Sleep(time.Duration(i) * time.Second / 3) // So they end all over the time between two looks.
-			r.sites[i].stop()
-			r.await(func(s *fleetapi.Status) bool { return s.Fleet.Down == 1 })
-			r.powerUp(i)
-			r.await(areUp)
-		}
-		time.Sleep(20 * time.Second)
-		found, err := r.client.Outages(t.Context(), fleetapi.Search{Period: fleetapi.Period{From: began, To: time.Now()}})
-		require.NoError(t, err)
-		known.Bug(t, len(found.Rows) >= len(names), "the status showed %d sites down, and the history has %d outages", len(names), len(found.Rows))
-	})
-}

@@ -26,7 +26,7 @@ func TestAFaultyTabletIsBoundedAndNamed(t *testing.T) {
 			entry := viewing.Entry{Month: viewing.MonthOf(time.Now()), Bytes: 3e9}
 			_, err := tablet.ClaimViewing(ctx, &viewing.Claim{Meter: meter, Tablet: "another", Statements: []viewing.Statement{{Number: 1, Entries: []viewing.Entry{entry}}}})
 			require.NoError(t, err)
-			report := experience.Report{Vehicle: "bus-17", Figures: map[experience.Figure]float32{experience.PlayedSeconds: 3600}}
+			report := experience.Report{ID: meter + 1, Vehicle: "bus-17", Figures: map[experience.Figure]float32{experience.PlayedSeconds: 3600}}
 			require.NoError(t, tablet.Call(ctx, wire.CBOR, http.MethodPost, fleetapi.PathReports, report, nil))
 		}
 		r.requireViewing([]fleetapi.Viewing{}) // That saves all claims.

@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"velmora.example/roadside.git/internal/api/fleetapi"
-	"velmora.example/roadside.git/internal/api/wire"
 	"velmora.example/roadside.git/internal/model/experience"
 )
 
@@ -27,6 +26,9 @@ type passengers struct {
 	mu       sync.Mutex
 	board    *experience.Board
 	recorder *recorder
+	turns    turns
+	// transits is by desk.
+	transits map[uint64]*transit
 	// capped counts vehicles, as of the last review.
 	capped int
 	// taught is the traffic whose journeys the board has had. Only reviews use it.
@@ -36,40 +38,39 @@ type passengers struct {
 
 func newPassengers(n *node) *passengers {
 	board := experience.NewBoard()
-	return &passengers{board: board, recorder: newRecorder(n.book, board, n.Clock)}
+	return &passengers{board: board, recorder: newRecorder(n.book, board, n.Clock), transits: map[uint64]*transit{}}
 }
 
 func (p *passengers) close(sites *roster) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
+	p.turns.tell(p.board, nil)
 	p.recorder.close(sites)
 }
 
-// takeReport takes one that has come over cellular.
-func (o *hub) takeReport(r *http.Request, report experience.Report) (done, error) {
-	report.Tidy()
-	report.Arrive(now())
-	report.From = wayOf(senderOf(r))
-	o.mu.Lock()
-	defer o.mu.Unlock()
-	if len(o.outbox.Reports) >= maxOutbox {
-		return done{}, wire.Errorf(http.StatusServiceUnavailable, "too many reports wait for the leader")
-	}
-	o.outbox.Reports = append(o.outbox.Reports, report)
-	return done{}, nil
-}
-
-func (p *passengers) hear(reports []experience.Report, sites *roster) {
+// hear takes a summary's reports and counters, and gives the IDs of the reports that are not confirmed yet.
+func (p *passengers) hear(s *summary, sites *roster) (unsaved []uint64) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
+	if p.transits[s.Desk.Desk] == nil {
+		p.transits[s.Desk.Desk] = new(transit)
+	}
 	p.board.Radios.SetFleet(len(sites.members))
-	at := now()
-	for i := range reports {
-		heard, isNew := p.board.Hear(at, &reports[i])
-		if isNew {
-			p.recorder.hear(at, &reports[i], &heard, sites)
+	r, at := p.recorder, p.turns.tell(p.board, nil)
+	heldUp := p.transits[s.Desk.Desk].of(s.Clock, at)
+	r.noteRunning(at, sites)
+	r.addServed(at, heldUp, s.Tidings.Counters, sites)
+	if s.Clock == 0 {
+		r.missServed(at, s.Tidings.Loads, sites)
+	}
+	for i := range s.Tidings.Reports {
+		report := &s.Tidings.Reports[i]
+		report.Age += float32(heldUp)
+		if !r.hear(at, report, sites) {
+			unsaved = append(unsaved, report.ID)
 		}
 	}
+	return unsaved
 }
 
 // reviewPassengers is a chore.
@@ -77,6 +78,7 @@ func (t *term) reviewPassengers() error {
 	t.mu.Lock()
 	v := t.view()
 	looks := v.looks()
+	t.passengers.turns.note(now(), &v) // An announcement, or a retirement, needs no step.
 	t.mu.Unlock()
 	t.passengers.review(looks, v.roster)
 
@@ -91,8 +93,7 @@ func (p *passengers) review(looks []siteLook, sites *roster) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.board.Radios.SetFleet(len(looks))
-	at := now()
-	p.board.NoteFaults(at, findingsOf(looks))
+	at := p.turns.tell(p.board, findingsOf(looks))
 	p.recorder.look(at, looks, sites)
 	p.recorder.tick(at, sites)
 	p.board.Review(at)
@@ -146,17 +147,12 @@ func (p *passengers) describe(v *fleetView) fleetapi.Passengers {
 	return out
 }
 
-// looks gives what the origin sees of each access point, by index.
+// looks gives what the origin sees of each access point that is up, by index.
 func (v *fleetView) looks() []siteLook {
 	looks := make([]siteLook, len(v.roster.members))
 	for i := range looks {
 		ap, l := int32(i), &looks[i]
-		switch v.health(ap, v.leader.Member(ap)) {
-		case fleetapi.HealthDown:
-			l.Fault = experience.Down
-		case fleetapi.HealthAway:
-			l.Fault = experience.Away
-		case fleetapi.HealthUp:
+		if v.health(ap, v.leader.Member(ap)) == fleetapi.HealthUp {
 			l.isUp, l.beat = true, v.beats.of(ap)
 			l.Full = fullLink(&l.beat.service)
 			if v.loadOf(ap).IsLate() {
@@ -189,8 +185,7 @@ func findingsOf(looks []siteLook) []experience.Finding {
 
 // suspects gives the function that names a group's. Both need p.mu.
 func (p *passengers) suspects(v *fleetView) func(*experience.Group) []fleetapi.Suspect {
-	at := now()
-	p.board.NoteFaults(at, findingsOf(v.looks())) // So they agree with the status, between two reviews too.
+	at := p.turns.tell(p.board, findingsOf(v.looks())) // So they agree with the status, between two reviews too.
 	return func(g *experience.Group) []fleetapi.Suspect {
 		named := []fleetapi.Suspect{}
 		for _, suspect := range p.board.Suspects(at, g) {

@@ -19,18 +19,15 @@ const (
 	batchSeconds = 15
 	// blameAfter gives a site's fault the time to be found, before an incident is put down to it.
 	blameAfter = 20
-	// longestStandstill is the most for which a leader may stop, and still have heard all that happened. Another may be elected
-	// meanwhile, whose sums begin transitSeconds later, so a longer one would hide the gap.
-	longestStandstill = transitSeconds
-	// oldestSummed is the age up to which the board is sure to know a report for a repeat.
-	oldestSummed = 2400
-	// transitSeconds is what a report's age may lack, since a stream that stands still for longer is given up. One that was
-	// made before the term was that old may be in an earlier leader's sums.
-	transitSeconds = 5
+	// longestStandstill is the most for which a leader may stop, and still have heard all that happened. It is too short for
+	// another to be elected.
+	longestStandstill = 2.5
+	// handoverSeconds is how long an earlier leader may still be counting, until it finds that it has been replaced.
+	handoverSeconds = 5
+	// timelySeconds is the oldest that a report may tell of, for the gap to name that time if its batch is lost.
+	timelySeconds = float64(logbook.LostLead/time.Second) - 5
 	// All tablets together may add so many incidents to the history, which is two million in a day.
 	incidentsPerSecond, incidentBurst = 20, 250_000
-	// mostSiteRate, in bytes a second, is more than any radio carries.
-	mostSiteRate = 1.25e9
 )
 
 // A recorder gathers a term's history in batches, and hands them to the book. It never waits. Its passengers' lock guards it.
@@ -43,14 +40,19 @@ type recorder struct {
 	written <-chan struct{}
 	// offset turns steady times into those of the batch's writer.
 	offset wallOffset
-	// These are steady: when the term's sums begin, when the batch did, and the last tick and look at the sites.
-	since, began, ticked, lookedAt float64
+	// These are steady: when the term's sums begin, when the writer and the batch did, when the last batch ended, when the process was
+	// last seen to run, and the last look at the sites.
+	since, writerBegan, began, cutAt, ranAt, lookedAt float64
 	// held has the incidents that wait for their causes. isRecalling is set until the board knows of earlier terms' outages.
 	held        []experience.Dated
 	isRecalling bool
 	room        *rate.Limiter
-	// counters has each site's at the last look.
-	counters map[int32]fleetapi.Service
+	served      served
+	// arrears is the batch's, unsettled has those of earlier ones, and unsaved the reports of all.
+	arrears   *arrears
+	unsettled []*arrears
+	unsaved   map[uint64]bool
+	isClosed  bool
 }
 
 func newRecorder(book *logbook.Book, board *experience.Board, clock func() time.Time) *recorder {
@@ -58,9 +60,10 @@ func newRecorder(book *logbook.Book, board *experience.Board, clock func() time.
 	close(written)
 	r := &recorder{
 		book: book, board: board, clock: clock, written: written, isRecalling: true,
-		room: rate.NewLimiter(incidentsPerSecond, incidentBurst), counters: map[int32]fleetapi.Service{},
+		room: rate.NewLimiter(incidentsPerSecond, incidentBurst), arrears: new(arrears), unsaved: map[uint64]bool{},
 	}
-	r.since = now() + transitSeconds
+	r.ranAt = now()
+	r.since, r.served.from = r.ranAt+handoverSeconds, r.ranAt
 	r.beginWriter(r.since)
 	return r
 }
@@ -68,44 +71,88 @@ func newRecorder(book *logbook.Book, board *experience.Board, clock func() time.
 func (r *recorder) clockOffset() wallOffset { return wallOffset(secondsOf(r.clock()) - now()) }
 
 func (r *recorder) beginWriter(at float64) {
-	r.offset, r.began, r.ticked, r.lookedAt = r.clockOffset(), at, at, at
-	r.batch = logbook.NewBatch(r.offset.timeOf(at))
+	r.offset, r.writerBegan, r.began, r.lookedAt = r.clockOffset(), at, at, at
+	if r.batch == nil {
+		r.batch = logbook.NewBatch(r.offset.timeOf(at))
+	} else {
+		r.batch.BeginAnew(r.offset.timeOf(at))
+	}
 }
 
-// hear takes what the board has counted of a report.
-func (r *recorder) hear(at float64, report *experience.Report, heard *experience.Heard, sites *roster) {
-	if age := float64(report.Age); at-age >= r.since && age < oldestSummed {
-		var names []string
-		for i, pass := range heard.Passes {
-			hasJustArrived := i == len(heard.Passes)-1 && len(names) > 0
-			if m := sites.at(pass.AP); m != nil && !hasJustArrived {
-				names = append(names, m.Name)
-			}
-		}
-		r.batch.AddReport(report.Line, report.Vehicle, names, &heard.Figures)
+// noteRunning comes before all else. After a standstill another node may lead, so the writer begins as a new term's does.
+func (r *recorder) noteRunning(at float64, sites *roster) {
+	if at-r.ranAt > longestStandstill {
+		r.cut(r.ranAt, sites)
+		r.served = served{from: at}
+		r.beginWriter(at + handoverSeconds)
 	}
-	r.batch.LeftOut += heard.LeftOut
+	r.ranAt = at
+}
+
+// hear counts a report unless it has had that one, and reports whether its sender may forget it.
+func (r *recorder) hear(at float64, report *experience.Report, sites *roster) (isConfirmed bool) {
+	if r.isClosed {
+		return false
+	}
+	heard, isNew := r.board.Hear(at, report)
+	if !isNew {
+		return !r.unsaved[report.ID]
+	}
+	from, made := report.Period(at)
+	lack := logbook.Lack{Vehicle: report.Vehicle, Line: report.Line, Period: r.periodOf(from, made)}
+	if made < r.since || !r.board.Remembers(made) { // It may have been counted before.
+		lack.Of = logbook.OfSums
+	} else if !report.IsLoss {
+		r.batch.AddReport(report.Line, report.Vehicle, namesOf(heard.Passes, sites), &heard.Figures)
+	}
+	kept := heard.Incidents[:0]
+	isLate := made < at-timelySeconds || at < r.writerBegan || r.isRecalling
 	for _, incident := range heard.Incidents {
+		isLate = isLate || incident.From < at-timelySeconds
 		if r.room.Allow() {
-			r.held = append(r.held, incident)
+			kept = append(kept, incident)
 		} else {
-			r.batch.LeftOut++
+			heard.LeftOut++
 		}
 	}
+	r.held = append(r.held, kept...)
+	r.batch.LeftOut += heard.LeftOut
+	if report.IsLoss || heard.IsCut || isLate && heard.LeftOut > 0 {
+		lack.Of = logbook.OfReports
+	}
+	if lack.Of != "" {
+		r.addLack(lack)
+	}
+	if isLate || lack.Of != "" {
+		r.owe(report.ID, kept)
+	}
+	return !r.unsaved[report.ID]
+}
+
+// namesOf gives the sites among which a report's viewing is shared.
+func namesOf(passes []experience.Pass, sites *roster) (names []string) {
+	for i, pass := range passes {
+		hasJustArrived := i == len(passes)-1 && len(names) > 0
+		if m := sites.at(pass.AP); m != nil && !hasJustArrived {
+			names = append(names, m.Name)
+		}
+	}
+	return names
 }
 
 // tick is called every few seconds.
 func (r *recorder) tick(at float64, sites *roster) {
-	if at-r.ticked > longestStandstill || math.Abs(float64(r.clockOffset()-r.offset)) >= leastStep {
-		r.cut(r.ticked, sites)
-		r.beginWriter(at)
+	r.noteRunning(at, sites)
+	if math.Abs(float64(r.clockOffset()-r.offset)) >= leastStep {
+		r.cut(at, sites)
+		r.beginWriter(max(at, r.writerBegan))
 	}
-	r.ticked = at
+	r.settle(at)
 	if !r.isRecalling {
 		r.blame(at-blameAfter, sites)
 	}
-	isNews := func(o experience.Outage) bool { return !o.Lasts || o.From >= r.began }
-	isDue := at-r.began >= batchSeconds && (r.batch.HasReports() || slices.ContainsFunc(r.board.Outages(r.began, at), isNews))
+	isNews := func(o experience.Outage) bool { return !o.Lasts || o.From >= r.cutAt }
+	isDue := at-r.began >= batchSeconds && (r.batch.HasReports() || !r.arrears.isEmpty() || slices.ContainsFunc(r.board.Outages(r.cutAt, at), isNews))
 	if isDue || !r.offset.timeOf(at).Before(r.batch.Deadline()) {
 		r.cut(at, sites)
 	}
@@ -113,8 +160,11 @@ func (r *recorder) tick(at float64, sites *roster) {
 
 // close hands over all that it has.
 func (r *recorder) close(sites *roster) {
+	at := now()
 	r.blame(math.Inf(1), sites)
-	r.cut(min(now(), r.ticked+longestStandstill), sites)
+	r.noteRunning(at, sites)
+	r.cut(at, sites)
+	r.isClosed = true
 }
 
 // cut ends the batch at a time, or at its deadline if that was before.
@@ -126,15 +176,27 @@ func (r *recorder) cut(at float64, sites *roster) {
 	if !ends.After(r.batch.From()) {
 		return
 	}
-	for _, o := range r.board.Outages(r.began, at) {
+	for _, o := range r.board.Outages(r.cutAt, at) {
 		if m := sites.at(o.AP); m != nil {
 			r.batch.AddOutage(&fleetapi.Outage{Period: r.periodOf(o.From, o.To), Site: m.Name, Fault: string(o.Fault), Lasts: o.Lasts})
+			if o.Fault == experience.Down || o.Fault == experience.Away {
+				r.batch.Site(m.Name)[logbook.SiteDown] += max(min(o.To, at)-max(o.From, r.began), 0)
+			}
 		}
 	}
+	if !r.isRecalling {
+		r.blame(at-blameAfter, sites)
+	}
 	ended := r.batch
-	r.batch, r.began = ended.End(ends), at
-	if !r.book.IsOff() {
-		r.written = r.book.Add(ended)
+	r.batch, r.began, r.cutAt = ended.End(ends), at, at
+	if r.book.IsOff() {
+		r.arrears = new(arrears)
+		return
+	}
+	r.written = r.book.Add(ended)
+	if !r.isRecalling && !r.arrears.isEmpty() {
+		r.arrears.span, r.arrears.endedAt = ended.Span(), at
+		r.unsettled, r.arrears = append(r.unsettled, r.arrears), new(arrears)
 	}
 }
 
@@ -165,13 +227,15 @@ func (r *recorder) blame(before float64, sites *roster) {
 	})
 }
 
-// recall tells the board of outages from the history. One that was not seen to end has lasted until this term.
-func (r *recorder) recall(outages []fleetapi.Outage, sites *roster) {
+// recall tells the board of outages from the history. One that was not seen to end has lasted until somebody recorded again.
+func (r *recorder) recall(found *fleetapi.History[fleetapi.Outage], sites *roster) {
 	steady := func(t time.Time) float64 { return secondsOf(t) - float64(r.offset) }
-	for _, o := range outages {
+	for _, o := range found.Rows {
 		from, to := steady(o.From), steady(o.To)
-		if o.Lasts {
-			to = r.since
+		for _, gap := range found.Missing {
+			if o.Lasts && gap.From.Sub(o.To).Abs() <= reviewEvery {
+				to = steady(gap.To)
+			}
 		}
 		if ap, isKnown := sites.byName[o.Site]; isKnown {
 			r.board.Recall(experience.Outage{AP: ap, Fault: experience.Fault(o.Fault), From: from, To: to})
@@ -189,20 +253,15 @@ type siteLook struct {
 
 // look adds to the sites' sums, as if each had been the same since the last look.
 func (r *recorder) look(at float64, looks []siteLook, sites *roster) {
-	seconds := min(at-r.lookedAt, longestStandstill)
+	r.noteRunning(at, sites)
+	seconds := at - r.lookedAt
 	if seconds <= 0 {
 		return
 	}
 	r.lookedAt = at
 	for i := range looks {
-		l, m := &looks[i], &sites.members[i]
-		switch {
-		case l.Fault == experience.Down || l.Fault == experience.Away:
-			r.batch.Site(m.Name)[logbook.SiteDown] += seconds
-		case l.isUp && l.beat.heard:
-			sums := r.batch.Site(m.Name)
-			addLoad(sums, l, m, seconds)
-			r.addServed(sums, int32(i), l.beat.service, seconds)
+		if l, m := &looks[i], &sites.members[i]; l.isUp && l.beat.heard {
+			addLoad(r.batch.Site(m.Name), l, m, seconds)
 		}
 	}
 }
@@ -218,19 +277,4 @@ func addLoad(sums *logbook.SiteSums, l *siteLook, m *member, seconds float64) {
 	}) {
 		sums[sum] += perSecond * seconds
 	}
-}
-
-// addServed adds what a site's counters have gained. Those of one that has restarted begin at 0.
-func (r *recorder) addServed(sums *logbook.SiteSums, ap int32, is fleetapi.Service, seconds float64) {
-	was, isKnown := r.counters[ap]
-	r.counters[ap] = is
-	if !isKnown {
-		return
-	}
-	if is.Sent < was.Sent || is.Hit < was.Hit {
-		was = fleetapi.Service{}
-	}
-	served := min(float64(is.Sent-was.Sent), mostSiteRate*(seconds+loadSeconds))
-	sums[logbook.SiteServed] += served
-	sums[logbook.SiteHit] += min(float64(is.Hit-was.Hit), served)
 }

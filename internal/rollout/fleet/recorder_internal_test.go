@@ -35,7 +35,7 @@ func TestAPauseThatCostsTheLeadShowsAsMissing(t *testing.T) {
 			time.Sleep(pause - time.Second)
 			first.tick(now(), sites)
 			first.close(sites)
-			next.ticked = now()
+			next.ranAt = now()
 			lead(next)
 			next.close(sites)
 			<-next.written

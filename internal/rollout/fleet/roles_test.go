@@ -64,7 +64,7 @@ var originAccess = access{
 		"GET /v1/agent/directory/1", "GET /v1/agent/holders/1", "POST /v1/lease/grant",
 	},
 	"origin": {
-		"POST /v1/fleet/summary", "POST /peer/v1/unconfirmed", "GET /peer/v1/stock", "GET /peer/v1/history", "GET /peer/v1/history/1", "GET /peer/v1/lost-chunks", "POST /peer/v1/viewing/save", "POST /peer/v1/state",
+		"POST /v1/fleet/summary", "POST /peer/v1/unconfirmed", "GET /peer/v1/stock", "GET /peer/v1/history", "GET /peer/v1/history/1", "PUT /peer/v1/history/1", "GET /peer/v1/lost-chunks", "POST /peer/v1/viewing/save", "POST /peer/v1/state",
 		"POST /peer/v1/withheld", "POST /peer/v1/clock", "POST /peer/v1/clock-verdict", "POST /peer/v1/possession", "POST /peer/v1/saved-track", "POST /peer/v1/committed-term",
 		"POST /peer/v1/standing", "POST /peer/v1/report", "POST /peer/v1/rejoin", "POST /peer/v1/digest", "POST /peer/v1/disk", "POST /peer/v1/audit",
 		"POST /peer/v1/titles/put", "POST /peer/v1/titles/fetch", "POST /peer/v1/titles/lost", "POST /peer/v1/titles/list", "POST /peer/v1/titles/sizes",

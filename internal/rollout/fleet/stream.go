@@ -47,8 +47,9 @@ type stream struct {
 	end       context.CancelFunc
 	questions *questions
 	// want is the table that the last beat asked for.
-	want   atomic.Pointer[tableRequest]
-	access accessLine
+	want    atomic.Pointer[tableRequest]
+	access  accessLine
+	reports reportLine
 
 	// The reader's memory.
 	loadDue  float64
@@ -206,6 +207,7 @@ func (s *stream) news(ctx context.Context) *fleetapi.News {
 		return seq == s.sentSeq && (want != nil || at.Before(s.resendDue))
 	})
 	news := &fleetapi.News{Order: order}
+	s.reports.tell(news)
 	if err != nil {
 		s.wake()
 		return news

@@ -2,20 +2,17 @@ package fleet
 
 import (
 	"cmp"
-	"slices"
 	"time"
 
 	"golang.org/x/time/rate"
 
 	"velmora.example/roadside.git/internal/api/apapi"
 	"velmora.example/roadside.git/internal/api/fleetapi"
-	"velmora.example/roadside.git/internal/api/wire"
 	"velmora.example/roadside.git/internal/media/chunk"
 	"velmora.example/roadside.git/internal/model/duty"
 	"velmora.example/roadside.git/internal/model/experience"
 	"velmora.example/roadside.git/internal/model/flow"
 	"velmora.example/roadside.git/internal/model/neighbour"
-	"velmora.example/roadside.git/internal/model/viewing"
 	"velmora.example/roadside.git/internal/model/withheld"
 )
 
@@ -32,12 +29,13 @@ const (
 	// An access point may report this many contacts, views and tablets' reports, which is several times what the
 	// busiest sees. So one that is stolen can't outweigh the city. The burst covers an outage.
 	contactsPerSecond, viewsPerSecond = 10, 1
-	reportsPerSecond                  = 30
+	reportsPerSecond                  = fleetapi.ReportsPerSecond
 	observedBurst                     = 8 * fleetapi.MaxObserved
 )
 
 // telemetry is what access points say beside their reports. Some may be lost: loads, addresses and links
-// come again, and contacts and views are only a sample. takeBack keeps the rest.
+// come again, and contacts and views are only a sample. Reports come again until they are confirmed,
+// counters only rise, and takeBack keeps check-ins.
 type telemetry struct {
 	Loads []apLoad
 	// Fills has the share of the backhaul that fills use, for each of Loads.
@@ -53,6 +51,10 @@ type telemetry struct {
 	Visits    []siteVisit         `cbor:",omitempty"`
 	Reports   []experience.Report `cbor:",omitempty"`
 	Sightings []datedSighting     `cbor:",omitempty"`
+	// Counters has one for each beat.
+	Counters []siteCounter `cbor:",omitempty"`
+	// senders has one for each of Reports.
+	senders []reportSender
 	// Strangers names the callers that were turned away as not registered.
 	Strangers []string `cbor:",omitempty"`
 	// Foreigners names those that were turned away as another cluster's.
@@ -120,27 +122,15 @@ func (o *hub) hear(s *stream, beat *fleetapi.Beat) {
 		box.Visits = append(box.Visits, siteVisit{AP: s.ap, Track: track})
 	}
 	box.Views = append(box.Views, allowed(beat.Views, may.views, maxOutbox-len(box.Views))...)
-	way := wayOf(viewing.Sender{Credential: s.caller.Subject()})
-	for _, report := range allowed(beat.Reports, may.reports, maxOutbox-len(box.Reports)) {
-		report.Tidy()
-		report.Arrive(at)
-		report.From = way
-		box.Reports = append(box.Reports, report)
-	}
+	o.addReports(s, beat, at)
 }
 
-// takeBack has the next summary carry the check-ins and reports of one that failed, since their tablets have been told
-// that they are on their way. Unless it was refused, the leader may have them already.
-func (o *hub) takeBack(failed *telemetry, cause error) {
-	reports, refused := failed.Reports, wire.Status(cause) != 0
-	if !refused {
-		wouldCountTwice := func(r experience.Report) bool { return r.ID == 0 }
-		reports = slices.DeleteFunc(reports, wouldCountTwice)
-	}
+// takeBack has the next summary carry the check-ins of one that failed, since their tablets have been told that they are on their way.
+func (o *hub) takeBack(failed *telemetry) {
+	failed.tellSenders(nil)
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	o.outbox.Sightings = latestThatFit(failed.Sightings, o.outbox.Sightings)
-	o.outbox.Reports = latestThatFit(reports, o.outbox.Reports)
 }
 
 func latestThatFit[T any](list, later []T) []T {

@@ -172,6 +172,9 @@ func (t *term) advance() {
 func (t *term) step(write writer) error {
 	t.mu.Lock()
 	step, inputs := t.leader.Step(now()), t.inputs()
+	if t.leader.CameOrWent() {
+		t.passengers.turns.note(now(), new(t.view()))
+	}
 	if step.Job != nil {
 		t.decisions.Add(1)
 	}
@@ -320,7 +323,7 @@ func (t *term) summary(s *summary) receipt {
 	t.mu.Unlock()
 	t.learning.learner.observe(&s.Tidings, catalogue)
 	t.devices.register.hear(t.node.Clock(), s.Tidings.Sightings)
-	t.passengers.hear(s.Tidings.Reports, sites)
+	answer.Unsaved = t.passengers.hear(s, sites)
 	t.viewing.sent.Add(s.Sent)
 	return answer
 }

@@ -32,10 +32,16 @@ func TestCheckInsAndReportsWaitForALeader(t *testing.T) {
 	n := leaderless()
 	earlier := datedSighting{sighting: sightingOfTablet(device.Contact{Name: "earlier"}), heardAt: 1}
 	later := datedSighting{sighting: sightingOfTablet(device.Contact{Name: "later"}), heardAt: 2}
-	reports := []experience.Report{{ID: 7}, {Vehicle: "of an earlier release"}}
+	var sent telemetry
+	var told []outcome
+	sent.Sightings = []datedSighting{earlier}
+	sent.addReport(experience.Report{ID: 7}, "a site that keeps it", 0, func(_ *experience.Report, result outcome) { told = append(told, result) })
+	sent.addReport(experience.Report{ID: 8}, "a site of release 6", 0, n.hub.retry)
 	n.hub.outbox.Sightings = []datedSighting{later}
-	n.deliver(t.Context(), &summary{Tidings: telemetry{Sightings: []datedSighting{earlier}, Reports: reports}})
-	require.Equal(t, telemetry{Sightings: []datedSighting{earlier, later}, Reports: reports}, n.hub.outbox)
+	n.deliver(t.Context(), &summary{Tidings: sent})
+	require.Equal(t, []datedSighting{earlier, later}, n.hub.outbox.Sightings)
+	require.Equal(t, sent.Reports[1:], n.hub.outbox.Reports)
+	require.Equal(t, []outcome{undelivered}, told)
 }
 
 func TestACheckInAgesWhileItWaitsForALeader(t *testing.T) {
@@ -71,17 +77,4 @@ func TestACheckInThatWaitedKeepsItsDate(t *testing.T) {
 	require.Equal(t, present.Unix()-5, dateAfter(900), "a later one has overtaken it")
 	present = present.Add(-time.Hour)
 	require.Equal(t, present.Unix(), dateAfter(0), "the clock has been set back")
-}
-
-func TestAReportThatCouldCountTwiceIsNotSentAgain(t *testing.T) {
-	var o hub
-	o.takeBack(&telemetry{Reports: []experience.Report{{Vehicle: "of an earlier release"}, {ID: 7}}}, context.DeadlineExceeded)
-	require.Equal(t, []experience.Report{{ID: 7}}, o.outbox.Reports)
-}
-
-func TestAFullOutboxKeepsTheLatest(t *testing.T) {
-	o := hub{outbox: telemetry{Reports: []experience.Report{{ID: 7}}}}
-	o.takeBack(&telemetry{Reports: make([]experience.Report, maxOutbox)}, errNoLeader)
-	require.Len(t, o.outbox.Reports, maxOutbox)
-	require.EqualValues(t, 7, o.outbox.Reports[maxOutbox-1].ID)
 }

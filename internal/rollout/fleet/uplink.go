@@ -40,6 +40,8 @@ type summary struct {
 	ServesOnly bool `cbor:",omitempty"`
 	// Sent is what the node has sent to tablets since its last summary that was answered.
 	Sent viewing.Sent `cbor:",omitempty"`
+	// Clock is the node's steady one. Release 6 tells none.
+	Clock float64 `cbor:",omitempty"`
 }
 
 // receipt answers a summary.
@@ -56,6 +58,8 @@ type receipt struct {
 	Servers *[]string `cbor:",omitzero"`
 	// Revision is how far the leader's node has followed etcd.
 	Revision int64 `cbor:",omitempty"`
+	// Unsaved has the IDs of the summary's reports that are not confirmed yet.
+	Unsaved []uint64 `cbor:",omitempty"`
 }
 
 // summarise asks the desk for a summary at every tick, since that is how it notices silence, and
@@ -77,6 +81,7 @@ func (n *node) summarise(ctx context.Context) {
 		select {
 		case s.Bulletin = <-idle:
 			s.Tidings, o.outbox = o.outbox, telemetry{}
+			s.Clock = now()
 			s.Tidings.ageSightings(now())
 			for i := range s.Tidings.Reports {
 				s.Tidings.Reports[i].Depart(now())
@@ -94,11 +99,12 @@ func (n *node) deliver(ctx context.Context, s *summary) int64 {
 	answer, err := n.send(ctx, s)
 	if err != nil {
 		n.host.Sent.Add(s.Sent) // It is only a bound, so to tell of it twice is better than never.
-		n.hub.takeBack(&s.Tidings, err)
+		n.hub.takeBack(&s.Tidings)
 		n.metrics.summaryFailures.Inc()
 		n.host.Log.Debug("summary not delivered", "error", err)
 		return s.Bulletin
 	}
+	s.Tidings.tellSenders(&answer)
 	if answer.Edition != s.Bulletin && answer.Edition != 0 { // A new leader has none at first.
 		n.guides.setBulletin(flow.ReadBulletin(answer.Entries, answer.EntryBytes))
 	}

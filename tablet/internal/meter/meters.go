@@ -31,6 +31,7 @@ func New(tasks *task.Group, store *spool.Store, ownCap int64) *Meters {
 func (m *Meters) Restore(views map[string]time.Time) {
 	m.Viewing.recall(views)
 	m.Spending.recall()
+	m.Reporter.recall(m.Spending.spool)
 	m.Allowance.recall(m.Spending.spool, m.Spending.caughtUp)
 }
 
@@ -42,11 +43,12 @@ func (m *Meters) Start(way Uplink, isIdle func() bool) {
 	tasks.Spawn(func() { m.Spending.keepSaving(tasks.Life) })
 }
 
-// Close saves the counts for the last time.
-func (m *Meters) Close() {
+// Close saves the counts for the last time, and the reports that nobody has taken.
+func (m *Meters) Close(s Situation) {
 	_ = m.Viewing.Save() // A write that ended late may have a chunk that no player has had.
 	m.Spending.save()
 	m.Allowance.close()
+	m.Reporter.save(m.Spending.spool, s)
 }
 
 // NoteOriginsClock takes the time of an answer that has just come.

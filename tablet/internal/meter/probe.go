@@ -104,7 +104,7 @@ func (s *Spending) State() (id uint64, unsaved int64) {
 func (r *Reporter) TakeNow(s Situation) *experience.Report {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return r.take(s)
+	return r.next(s, true)
 }
 
 // UnsentNow gives what no report has had.

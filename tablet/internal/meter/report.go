@@ -11,13 +11,15 @@ import (
 	"velmora.example/roadside.git/internal/model/viewing"
 )
 
-// Times between reports, in seconds. A report rides on a hello that goes anyway.
+// Times between reports, in seconds. Only a viewer's report gets a hello of its own.
 const (
 	// urgentReport is for news of a viewer or a missed access point, and idleReport for any other. A city's
 	// 240,000 tablets then send some 7,000 reports a second.
 	urgentReport, idleReport = 15, 60
 	// cellularReport is for a viewer that no access point hears of. It is most gaps between two.
 	cellularReport = 45
+	// helloPause is the time in which an access point has the leader's answer.
+	helloPause = 5
 	// leastMeasured is more than a TLS record. The bytes of one arrive all at once, which says nothing of a rate.
 	leastMeasured = 20 << 10
 )
@@ -33,15 +35,18 @@ type Reporter struct {
 	passes []experience.Pass
 	// ahead is the start of the route, as it was before the next join.
 	ahead []int32
-	// unconfirmed go before any new report, so they are no more than were under way at once.
-	unconfirmed []*experience.Report
+	// unsentSince is when the first of unsent was counted.
+	unsentSince float64
+	outbox      outbox
 	lastID      uint64
 	// taken is when the last report was, and toldCapped what it said.
 	taken      float64
 	toldCapped bool
-	// dialled is when one last went over cellular.
-	dialled float64
-	trail   trail
+	// dialled is when one was last due over cellular, and greeted when the last hello went.
+	dialled, greeted float64
+	// saved has those of earlier runs, for as long as the clock can't date them.
+	saved []savedReport
+	trail trail
 }
 
 // A Situation is what a report says of the tablet, beside the figures.
@@ -86,6 +91,9 @@ func (r *Reporter) CountRefusal() {
 }
 
 func (r *Reporter) add(figure experience.Figure, amount float64) {
+	if r.unsent == (experience.Figures{}) {
+		r.unsentSince = r.now()
+	}
 	r.total[figure] += amount
 	r.unsent[figure] += amount
 }
@@ -107,6 +115,7 @@ func (r *Reporter) Follow(route []int32, links Links) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.setAhead(route)
+	r.takeUpSaved()
 	r.trail.follow(r.now(), r.passes[len(r.passes)-1].AP, route, links)
 }
 
@@ -151,61 +160,59 @@ func (r *Reporter) Measured(ap int32, stretches tally.Tally) {
 	}
 }
 
-// hasViewer reports news of a passenger.
+// viewersFigures are the news of a passenger.
+var viewersFigures = []experience.Figure{experience.PlayedSeconds, experience.StalledSeconds, experience.Failures}
+
+func tellsOfViewer(report *experience.Report) bool {
+	return slices.ContainsFunc(viewersFigures, func(f experience.Figure) bool { return report.Figures[f] > 0 })
+}
+
+// hasViewer reports news of a passenger that no report has had.
 func (r *Reporter) hasViewer() bool {
-	for _, figure := range []experience.Figure{experience.PlayedSeconds, experience.StalledSeconds, experience.Failures} {
-		has := func(report *experience.Report) bool { return report.Figures[figure] > 0 }
-		if r.unsent[figure] > 0 || slices.ContainsFunc(r.unconfirmed, has) {
-			return true
-		}
-	}
-	return false
+	return slices.ContainsFunc(viewersFigures, func(f experience.Figure) bool { return r.unsent[f] > 0 })
 }
 
-// PutBack keeps a report that may not have arrived, to be sent again as it is.
-func (r *Reporter) PutBack(report *experience.Report) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	if report != nil {
-		r.unconfirmed = append(r.unconfirmed, report)
-	}
-}
-
-// Age brings the age of a report that has waited up to date.
-func (r *Reporter) Age(report *experience.Report) { report.Depart(r.now()) }
-
-// Due gives a report for a hello, or nil if none is due.
+// Due gives a report for a hello, or nil if none is due. Pass it to Answered or PutBack.
 func (r *Reporter) Due(s Situation) *experience.Report {
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	r.greeted = r.now()
 	since := r.now() - r.taken
 	urgent := r.hasViewer() || r.unsent[experience.Misses] > 0 || s.Capped != r.toldCapped
 	anything := r.unsent != experience.Figures{} || s.Capped
-	if len(r.unconfirmed) > 0 || urgent && since >= urgentReport || anything && since >= idleReport {
-		return r.take(s)
+	return r.next(s, urgent && since >= urgentReport || anything && since >= idleReport)
+}
+
+// next gives one that nobody has taken yet, or else a new one if that is wanted, or else one that has gone astray.
+func (r *Reporter) next(s Situation, wantsNew bool) *experience.Report {
+	if wantsNew && r.outbox.first(untaken) == nil {
+		r.outbox.add(r.take(s))
 	}
-	return nil
+	return r.outbox.send(r.now())
+}
+
+// WantsHello reports whether one should go for the reports' sake.
+func (r *Reporter) WantsHello() bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	hasNews := len(r.outbox.reports) > 0 || r.hasViewer() && r.now()-r.taken >= urgentReport
+	return hasNews && r.now() >= r.greeted+helloPause
 }
 
 func (r *Reporter) take(s Situation) *experience.Report {
-	if len(r.unconfirmed) > 0 {
-		report := r.unconfirmed[0]
-		r.unconfirmed = r.unconfirmed[1:]
-		report.Depart(r.now())
-		return report
-	}
 	r.lastID = experience.NextID(r.lastID, rand.Uint64())
 	report := &experience.Report{
 		Vehicle: s.Vehicle, Line: s.Line, Version: version.Current(), Figures: map[experience.Figure]float32{},
 		Passes: r.passes, Routed: s.Routed, Capped: s.Capped, ID: r.lastID, Incidents: r.trail.take(r.now()),
 	}
+	report.Covers = float32(r.now() - r.unsentSince + 1)
 	report.Arrive(r.now())
 	for figure, value := range r.unsent {
 		if value > 0 {
 			report.Figures[experience.Figure(figure)] = float32(value)
 		}
 	}
-	r.unsent = experience.Figures{}
+	r.unsent, r.unsentSince = experience.Figures{}, r.now()
 	r.passes = []experience.Pass{{AP: r.passes[len(r.passes)-1].AP}}
 	r.taken, r.toldCapped = r.now(), s.Capped
 	return report
@@ -219,13 +226,28 @@ func (r *Reporter) countWatched(seconds float64, of viewing.Picture) {
 	r.add(experience.WatchedBytes, seconds*of.ByteRate)
 }
 
-// Overdue gives a report for cellular, if no access point has heard of a viewer for too long. Otherwise it gives nil.
-func (r *Reporter) Overdue(s Situation) *experience.Report {
+// IsOverdue reports whether it is time for cellular, since the leader has not heard of a viewer for too long.
+func (r *Reporter) IsOverdue() bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if !r.hasViewer() || r.now() < max(r.taken, r.dialled)+cellularReport {
-		return nil
+	if !r.hasViewer() && !r.outbox.has(tellsOfViewer) || r.now() < max(r.taken, r.dialled)+cellularReport {
+		return false
 	}
 	r.dialled = r.now()
-	return r.take(s)
+	return true
+}
+
+// HasLastWord reports news of a viewer that a tablet which stops has given to nobody.
+func (r *Reporter) HasLastWord() bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	waiting := r.outbox.first(untaken)
+	return r.hasViewer() || waiting != nil && tellsOfViewer(&waiting.Report)
+}
+
+// Rest gives the next of all that the leader may lack, whether or not it is due, or nil. Pass it to Answered or PutBack.
+func (r *Reporter) Rest(s Situation) *experience.Report {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.next(s, r.hasViewer())
 }

@@ -1,0 +1,44 @@
+package meter
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"velmora.example/roadside.git/internal/model/experience"
+)
+
+func TestAReportIsKeptUntilTheLeaderHasIt(t *testing.T) {
+	r := newRide()
+	r.CountRefusal()
+	r.pass(urgentReport, 0, true, true)
+	require.True(t, r.WantsHello())
+	report := r.Due(Situation{})
+	ids := []uint64{report.ID}
+	r.Answered(report, nil, &experience.Custody{Waiting: ids})
+	require.Nil(t, r.Due(Situation{}))
+	require.False(t, r.WantsHello())
+
+	r.pass(helloPause, 0, true, true)
+	require.True(t, r.WantsHello())
+	require.Equal(t, ids, r.Awaited())
+	r.Answered(nil, ids, &experience.Custody{}) // The site has restarted, or is another.
+	again := r.Due(Situation{})
+	require.Equal(t, report.ID, again.ID)
+	require.EqualValues(t, helloPause, again.Age)
+	r.Answered(again, nil, &experience.Custody{Waiting: ids})
+	r.Answered(nil, r.Awaited(), &experience.Custody{Counted: ids})
+	require.Empty(t, r.outbox.reports)
+}
+
+func TestASiteThatIsCutOffHoldsUpNoLaterReport(t *testing.T) {
+	r := newRide()
+	for range 2 * mostKept {
+		r.CountRefusal()
+		r.pass(urgentReport, 0, true, true)
+		report := r.Due(Situation{})
+		require.Zero(t, report.Age)
+		r.Answered(report, nil, &experience.Custody{Waiting: []uint64{report.ID}})
+	}
+	require.Len(t, r.Awaited(), mostKept)
+}
