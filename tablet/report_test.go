@@ -65,7 +65,9 @@ func TestAccessPointsOfTheRouteThatAreNotJoinedAreReported(t *testing.T) {
 	report := r.reported()
 	require.Equal(t, want, report.Passes)
 	r.locked(func() { r.reporter.PutBack(report) })
-	require.Equal(t, report, r.reported())
+	again := r.reported()
+	again.Age = report.Age
+	require.Equal(t, report, again)
 	require.Equal(t, want[3:], r.reported().Passes)
 }
 

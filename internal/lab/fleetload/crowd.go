@@ -77,7 +77,7 @@ func Enrol(ctx context.Context, operator *originapi.Client, bundle *trust.Bundle
 }
 
 func (c *Crowd) newStation(ap fleetapi.AP, origin *originapi.Client) *station {
-	s := &station{crowd: c, index: ap.Index, origin: origin, report: duty.Report{
+	s := &station{began: time.Now(), crowd: c, index: ap.Index, origin: origin, report: duty.Report{
 		Incarnation: rand.Uint64(), Capacity: int64(ap.StorageGB * 1e9), Idle: int64(scenario.BytesPerSecond(ap.BackhaulMbps)),
 		TakesPatches: true,
 	}}

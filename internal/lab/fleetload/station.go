@@ -17,6 +17,7 @@ import (
 
 // station stands in for an access point whose disk fills and syncs in no time.
 type station struct {
+	began  time.Time
 	crowd  *Crowd
 	index  int32
 	origin *originapi.Client
@@ -36,8 +37,12 @@ type station struct {
 func (s *station) State() (duty.Report, flow.Load, fleetapi.Service) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	uptime := time.Since(s.began).Seconds()
 	load := flow.Load{Crowd: 10 * rand.Float32(), Radio: rand.Float32(), Backhaul: rand.Float32(), BackhaulRate: float32(s.report.Idle)}
-	return s.report, load, fleetapi.Service{Tablets: load.Crowd, Asked: 100, Late: 10 * rand.Float32(), Radio: load.Radio, Backhaul: load.Backhaul}
+	return s.report, load, fleetapi.Service{
+		Tablets: load.Crowd, Asked: 100, Late: 10 * rand.Float32(), Radio: load.Radio, Backhaul: load.Backhaul,
+		Run: s.report.Incarnation, Uptime: uptime, Sent: int64(1e6 * uptime),
+	}
 }
 
 func (*station) Lacks(order *duty.Order) (digests []placement.Digest) {
