@@ -1,5 +1,5 @@
 # Programs that the tests run. Those that Debian lacks are installed into bin/tools.
-DEBIAN_TOOLS := ffmpeg:ffmpeg chromium:chromium mpv:mpv nginx:nginx-light promtool:prometheus tc:iproute2 nft:nftables ps:procps gcc:build-essential
+DEBIAN_TOOLS := ffmpeg:ffmpeg chromium:chromium mpv:mpv nginx:nginx-light promtool:prometheus tc:iproute2 nft:nftables ps:procps gcc:build-essential rsync:rsync
 TOOLS        := $(CURDIR)/bin/tools
 LINT_VERSION := v2.16.0
 PLATFORMS    := amd64 arm64 armv7 mipsle android

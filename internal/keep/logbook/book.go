@@ -192,24 +192,38 @@ func (b *Book) keepUp(ctx context.Context) {
 	b.checkOne(ctx)
 }
 
-// expiry is as cover's.
-func (b *Book) expiry(covered cover) int64 {
-	if b.IsOff() {
-		return math.MaxInt64
+// expiry gives the test of whether a file is too old, by its name.
+func (b *Book) expiry(covered cover) (isExpired func(name string) bool) {
+	now := b.config.Now().UnixMilli()
+	from, until := covered.expiry(now, b.config.Keep), int64(math.MaxInt64)
+	// What is dated far ahead came from a wrong clock, unless this one is behind. Once the whole time to keep has been recorded
+	// by this one, it goes either way.
+	if began, _ := covered.bounds(); began <= from {
+		until = now + b.config.Keep.Milliseconds()
 	}
-	return covered.expiry(b.config.Now().UnixMilli(), b.config.Keep)
+	return func(name string) bool { return b.IsOff() || endOf(name) <= from || endOf(name) > until }
 }
 
-// prune deletes the files that are too old, and those of which a fuller one has all.
+// prune deletes the files that are too old, and those of which a fuller one, that is sound, has all.
 func (b *Book) prune(ctx context.Context) error {
-	files := b.folder.all()
-	chosen, covered := choose(entriesOf(files))
-	expiry := b.expiry(covered)
-	for _, f := range files {
-		isChosen := slices.ContainsFunc(chosen, func(e Entry) bool { return e.Name == f.name })
-		isSpare := f.manifest != nil && !isChosen && covered.shared(f.Cover) == f.Cover.length()
-		isSuperseded := f.manifest == nil && f.had != nil && covered.shared(f.had) == f.had.length()
-		if isSpare || isSuperseded || endOf(f.name) <= expiry {
+	chosen, covered := b.folder.chosen()
+	isExpired, isSound := b.expiry(covered), map[*file]bool{}
+	isReplaced := func(had cover) bool {
+		return had != nil && covered.shared(had) == had.length() && !slices.ContainsFunc(chosen, func(f *file) bool {
+			if _, isRead := isSound[f]; !isRead && f.Cover.shared(had) > 0 {
+				_, err := b.folder.read(ctx, f)
+				isSound[f] = err == nil
+			}
+			return f.Cover.shared(had) > 0 && !isSound[f]
+		})
+	}
+	for _, f := range b.folder.all() {
+		had := f.had
+		if f.manifest != nil {
+			had = f.Cover
+		}
+		isChosen := slices.ContainsFunc(chosen, func(other *file) bool { return other.name == f.name })
+		if isExpired(f.name) || !isChosen && isReplaced(had) {
 			if err := b.folder.remove(ctx, f.name); err != nil {
 				return err
 			}

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io/fs"
 	"maps"
+	"math"
 	"os"
 	"path/filepath"
 	"slices"
@@ -99,6 +100,21 @@ func (f *folder) chosen() ([]*file, cover) {
 	files = slices.DeleteFunc(files, func(file *file) bool { return !isChosen[file.name] })
 	slices.SortFunc(files, func(a, b *file) int { return strings.Compare(b.name, a.name) })
 	return files, covered
+}
+
+// beginning gives the earliest time that any file has or, if it can't be read, may have had. It is false if there is none.
+func (f *folder) beginning() (ms int64, exists bool) {
+	ms = math.MaxInt64
+	for _, file := range f.all() {
+		from, _ := file.had.bounds()
+		if file.manifest != nil {
+			from, _ = file.Cover.bounds()
+		} else if file.had == nil { // No file has more than a day.
+			from = floorTo(endOf(file.name)-1, windows[len(windows)-1])
+		}
+		ms, exists = min(ms, from), true
+	}
+	return ms, exists
 }
 
 // scan follows what is on the disk, where an operator may have put files or deleted them.

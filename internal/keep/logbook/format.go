@@ -79,6 +79,9 @@ func readManifest(r io.ReaderAt, size int64) (*manifest, error) {
 	if err != nil {
 		return nil, errors.Join(errDamaged, err)
 	}
+	if slices.ContainsFunc(archive.File, func(entry *zip.File) bool { return entry.UncompressedSize64 > uint64(size) }) {
+		return nil, errDamaged // Nothing is compressed, and a reader would first take the memory that the entry claims.
+	}
 	text, err := fs.ReadFile(archive, manifestName)
 	m := new(manifest)
 	if err == nil {
@@ -94,7 +97,7 @@ func readManifest(r io.ReaderAt, size int64) (*manifest, error) {
 		s, entry := &m.Shards[i], archive.File[i]
 		s.size, s.checksum = int64(entry.UncompressedSize64), entry.CRC32
 		s.offset, err = entry.DataOffset()
-		if err != nil || entry.Name != s.Entry || s.size < 0 || s.size > size {
+		if err != nil || entry.Name != s.Entry {
 			return nil, errors.Join(errDamaged, err)
 		}
 	}

@@ -11,11 +11,14 @@ import (
 	"time"
 
 	"velmora.example/roadside.git/internal/api/fleetapi"
+	"velmora.example/roadside.git/internal/model/experience"
 )
 
 const (
 	// copySlack is the most by which two leaders' times for one incident differ.
 	copySlack = time.Minute
+	// longestPart is about the longest that one report tells of an incident.
+	longestPart = experience.LongestIncident*time.Second + time.Minute
 	// sameIncident is the longest break within one, and sameOutage within one that a change of leader has cut in two.
 	sameIncident, sameOutage = 5 * time.Second, 10 * time.Minute
 )
@@ -30,35 +33,54 @@ func compareParts(a, b *part) int {
 	return cmp.Or(a.From.Compare(b.From), strings.Compare(a.Vehicle, b.Vehicle), cmp.Compare(a.mark, b.mark))
 }
 
-// Incidents gives those that began in the period, in order of time. A limit keeps the latest, counted by their reports.
+// Incidents gives those that began in the period, in order of time. A limit keeps the latest.
 func (b *Book) Incidents(ctx context.Context, s fleetapi.Search) (fleetapi.History[fleetapi.Incident], error) {
 	return ask(ctx, b, s, ofIncidents, func(q *question) ([]fleetapi.Incident, bool, error) {
-		var mu sync.Mutex
-		var parts []*part
-		var since atomic.Int64 // It rises once there are enough later ones.
-		var more bool
-		since.Store(q.from - copySlack.Milliseconds())
-		err := q.read(ctx, reading{
-			table: q.incidentsOf, since: since.Load, until: q.to,
-			visit: func(r *shardReader) error {
-				found := q.partsIn(r, since.Load())
-				mu.Lock()
-				defer mu.Unlock()
-				parts = append(parts, found...)
-				if len(parts) > 2*q.limit() {
-					var cut bool
-					parts, cut = q.latest(parts)
-					if more = more || cut; cut {
-						since.Store(parts[0].From.UnixMilli())
-					}
-				}
-				return nil
-			},
-		})
-		parts, cut := q.latest(parts)
-		parts = slices.DeleteFunc(parts, func(p *part) bool { return p.From.UnixMilli() < q.from })
-		return joinParts(parts), more || cut, err
+		for most := 2 * q.limit(); ; most *= 8 { // An incident may have any number of parts.
+			parts, wholeFrom, err := q.latestParts(ctx, min(most, fleetapi.MostRows))
+			parts = slices.DeleteFunc(parts, func(p *part) bool { return p.From.UnixMilli() < q.from })
+			rows := slices.DeleteFunc(joinParts(parts), func(i fleetapi.Incident) bool { return i.From.Before(wholeFrom) })
+			if isCut := !wholeFrom.IsZero(); err != nil || !isCut || len(rows) >= q.limit() || most >= fleetapi.MostRows {
+				return rows[max(len(rows)-q.limit(), 0):], isCut || len(rows) > q.limit(), err
+			}
+		}
 	})
+}
+
+// latestParts gives at least so many, in order. If it leaves out any of the period, incidents are whole only from a time on.
+func (q *question) latestParts(ctx context.Context, most int) (parts []*part, wholeFrom time.Time, err error) {
+	var mu sync.Mutex
+	var since atomic.Int64 // It rises once there are enough later ones.
+	since.Store(q.from - copySlack.Milliseconds())
+	trim := func() {
+		parts = distinctParts(parts)
+		if len(parts) <= most {
+			return
+		}
+		enough := parts[len(parts)-most].From
+		needed := enough.Add(-longestPart)
+		first, _ := slices.BinarySearchFunc(parts, needed, func(p *part, t time.Time) int { return p.From.Compare(t) })
+		if first > 0 && parts[first-1].From.UnixMilli() >= q.from {
+			parts, wholeFrom = parts[first:], enough
+			since.Store(needed.UnixMilli())
+		}
+	}
+	trimAt := 2 * most
+	err = q.read(ctx, reading{
+		table: q.incidentsOf, since: since.Load, until: q.to,
+		visit: func(r *shardReader) error {
+			found := q.partsIn(r, since.Load())
+			mu.Lock()
+			defer mu.Unlock()
+			if parts = append(parts, found...); len(parts) > trimAt {
+				trim()
+				trimAt = 2 * max(most, len(parts))
+			}
+			return nil
+		},
+	})
+	trim()
+	return parts, wholeFrom, err
 }
 
 // incidentsOf picks the table that is in order of a name that is asked for.
@@ -105,15 +127,15 @@ rows:
 	return found
 }
 
-// latest sorts parts, keeps the first copy of each, and cuts them to the limit. It reports whether it cut any of the period.
-func (q *question) latest(parts []*part) (kept []*part, cut bool) {
+// distinctParts sorts them, and keeps the first copy of each.
+func distinctParts(parts []*part) []*part {
 	type identity struct {
 		mark                int64
 		vehicle, line, kind string
 	}
 	slices.SortFunc(parts, compareParts)
 	seen := map[identity]time.Time{}
-	parts = slices.DeleteFunc(parts, func(p *part) bool {
+	return slices.DeleteFunc(parts, func(p *part) bool {
 		id := identity{p.mark, p.Vehicle, p.Line, p.Kind}
 		first, isKnown := seen[id]
 		if isKnown && p.mark != 0 && p.From.Sub(first) <= copySlack {
@@ -122,11 +144,6 @@ func (q *question) latest(parts []*part) (kept []*part, cut bool) {
 		seen[id] = p.From
 		return false
 	})
-	spare := len(parts) - q.limit()
-	if spare <= 0 || parts[spare-1].From.UnixMilli() < q.from {
-		return parts, false
-	}
-	return parts[spare:], true
 }
 
 // joinParts makes one incident of those that a named vehicle told of in several reports, or by several tablets.

@@ -83,10 +83,10 @@ func (b *Book) gather(ctx context.Context) (hasAll bool) {
 		}
 	}
 	wanted, covered := choose(entries)
-	expiry := b.expiry(covered)
+	isExpired := b.expiry(covered)
 	wanted = slices.DeleteFunc(wanted, func(e Entry) bool {
 		own := b.folder.named(e.Name)
-		return own != nil && own.manifest != nil || endOf(e.Name) <= expiry
+		return own != nil && own.manifest != nil || isExpired(e.Name)
 	})
 	slices.SortFunc(wanted, func(a, b Entry) int { return strings.Compare(b.Name, a.Name) })
 	hasAll = true

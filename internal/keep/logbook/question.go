@@ -73,10 +73,10 @@ func ask[Row any](ctx context.Context, b *Book, s fleetapi.Search, of *subject, 
 		files, covered := b.folder.chosen()
 		q := &question{folder: b.folder, files: files, recorded: covered.times(), Search: s, from: s.From.UnixMilli(), to: s.To.UnixMilli()}
 		if s.From.IsZero() {
-			q.from, _ = covered.bounds()
-		}
-		if len(covered) == 0 && s.From.IsZero() {
-			q.from = q.to - b.config.Keep.Milliseconds()
+			var exists bool
+			if q.from, exists = b.folder.beginning(); !exists {
+				q.from = q.to - b.config.Keep.Milliseconds()
+			}
 		}
 		q.from = floorTo(min(q.from, q.to), of.unit)
 		h = fleetapi.History[Row]{Period: periodOf(q.from, q.to), Missing: covered.gaps(q.from, q.to, of.lead)}
