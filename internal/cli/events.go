@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io"
 	"strconv"
-	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -96,27 +95,6 @@ func timeInto(at *time.Time) func(string) error {
 		*at, err = parseEventTime(text, time.Local)
 		return err
 	}
-}
-
-// parseEventTime refuses a local time that a change of the clocks skips or repeats.
-func parseEventTime(text string, zone *time.Location) (time.Time, error) {
-	if text == "now" {
-		return time.Now(), nil
-	}
-	at, err := time.Parse(time.RFC3339, text)
-	if err == nil {
-		return at, nil
-	}
-	written, err := time.Parse(eventTime, strings.Replace(text, "T", " ", 1))
-	if err != nil {
-		return at, errors.New(`give now, a local time such as "2027-05-01 19:00", or 2027-05-01T19:00:00+01:00`)
-	}
-	at = time.Date(written.Year(), written.Month(), written.Day(), written.Hour(), written.Minute(), 0, 0, zone)
-	readsSo := func(t time.Time) bool { return t.Format(eventTime) == written.Format(eventTime) }
-	if !readsSo(at) || readsSo(at.Add(-time.Hour)) || readsSo(at.Add(time.Hour)) {
-		return at, fmt.Errorf("the clocks change then: give the offset too, as in %s", at.Format(time.RFC3339))
-	}
-	return at, nil
 }
 
 func announceCommand(kind scenario.AnnouncementKind, short string) *cobra.Command {

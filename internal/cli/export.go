@@ -21,13 +21,16 @@ func startsFormula(text string) bool {
 	return strings.IndexAny(strings.TrimLeft(text, "' \t\n\f\r"), "-=+@") == 0
 }
 
-// laterFormula matches such a text within a name that a tablet has given. Where the comma is a decimal sign, spreadsheets split at semicolons.
+// laterFormula matches such a text within a name. Where the comma is a decimal sign, spreadsheets split at semicolons.
 var laterFormula = regexp.MustCompile(`;(['"\s]*[-=+@])`)
 
-// asText keeps a name from being a formula in a CSV file, by an apostrophe before it.
+// asText keeps a name, and each part of it after a semicolon, from being a formula in a CSV file, by an apostrophe before it.
 func asText(name string) string {
 	if startsFormula(name) {
-		return "'" + name
+		name = "'" + name
+	}
+	if strings.Contains(name, ";") { // The expression is slow.
+		name = laterFormula.ReplaceAllString(name, ";'$1")
 	}
 	return name
 }
@@ -121,10 +124,7 @@ func eachCell(v reflect.Value, name string, visit func(name string, cell reflect
 func (e *export[Row]) cell(v reflect.Value) string {
 	switch value := v.Addr().Interface().(type) {
 	case *string:
-		if !strings.Contains(*value, ";") {
-			return asText(*value)
-		}
-		return laterFormula.ReplaceAllString(asText(*value), ";'$1")
+		return asText(*value)
 	case *float64:
 		return strconv.FormatFloat(*value, 'f', -1, 64)
 	case *time.Time:

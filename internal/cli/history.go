@@ -27,7 +27,7 @@ func historyCommand() *cobra.Command {
 		Use:   "history",
 		Short: "Show or export past incidents, outages, and sums by site, line and vehicle",
 		Long: `The origin keeps these for --history-days. Each command lists the first or latest rows, or exports all with --csv or --json.
-Times are in this machine's zone unless you give --zone or an offset. Sums go by whole hours, and months by UTC.`,
+Times are in this machine's zone unless you give --zone or an offset. Sums go by the hours and months of UTC.`,
 	}
 	cmd.AddCommand(
 		incidentList.command("incidents", "List stalls, slow starts and refusals, each with its place and cause", "line", "vehicle", "site", "at"),
@@ -46,11 +46,13 @@ type historyFlags struct {
 	from, to, at, month, zone string
 	within                    time.Duration
 	asJSON, asCSV             bool
+	isGiven                   func(flag string) bool
 }
 
 // add gives a command the common flags, and some of the others.
 func (f *historyFlags) add(cmd *cobra.Command, others ...string) {
 	flags := cmd.Flags()
+	f.isGiven = flags.Changed
 	flags.StringVar(&f.from, "from", "", "the period's start: a `time` such as \"2030-01-07 18:00\", or a date; by default the history's")
 	flags.StringVar(&f.to, "to", "", "the `time` at which it ends; by default now")
 	flags.StringVar(&f.month, "month", "", "the period is this `month` by UTC, as in 2030-01")
@@ -75,7 +77,7 @@ func (f *historyFlags) add(cmd *cobra.Command, others ...string) {
 	}
 	if slices.Contains(others, "at") {
 		flags.StringVar(&f.at, "at", "", "the period is around this `time`")
-		flags.DurationVar(&f.within, "within", 10*time.Minute, "how far before and after --at")
+		flags.DurationVar(&f.within, "within", 10*time.Minute, "how far before and after --at, or without that before now")
 		for _, other := range []string{"from", "to", "month"} {
 			cmd.MarkFlagsMutuallyExclusive("at", other)
 			cmd.MarkFlagsMutuallyExclusive("within", other)
@@ -109,10 +111,12 @@ func (f *historyFlags) search() (s fleetapi.Search, zone *time.Location, err err
 	case err != nil:
 	case f.Limit < 0:
 		err = errors.New("--limit is a number of rows")
-	case f.at != "" && f.within <= 0:
+	case f.within <= 0 && f.isGiven("within"):
 		err = errors.New("--within must be above 0")
 	case f.at != "":
 		s.From, s.To = at.Add(-f.within), at.Add(f.within)
+	case f.isGiven("within"):
+		s.From = time.Now().Add(-f.within)
 	case f.month != "":
 		s.From, err = time.Parse("2006-01", f.month)
 		if s.To = s.From.AddDate(0, 1, 0); err != nil {
@@ -161,10 +165,12 @@ func (l historyList[Row]) run(cmd *cobra.Command, client *fleetapi.Client, f *hi
 	if err != nil {
 		return err
 	}
+	err = out.close(whole)
 	if f.asCSV {
+		printOtherPeriod(cmd.ErrOrStderr(), s.Period, whole.Period, zone)
 		printLacks(cmd.ErrOrStderr(), whole, zone)
 	}
-	return out.close(whole)
+	return err
 }
 
 // pages gives all rows to a function, in as many parts as it takes, and returns the rest of the answer.
@@ -188,8 +194,12 @@ func (l historyList[Row]) pages(ctx context.Context, client *fleetapi.Client, s 
 	frame.Limit, frame.Hourly = 1, false
 	whole, err = l.ask(client, ctx, frame)
 	whole.More = false
-	for from, step := whole.From, 32*time.Hour; err == nil && from.Before(whole.To); {
-		s.Period = fleetapi.Period{From: from, To: slices.MinFunc([]time.Time{from.Add(step), whole.To}, time.Time.Compare)}
+	end := whole.To
+	if s.Hourly { // The present hour has a row too.
+		end = end.Add(time.Hour - 1).Truncate(time.Hour)
+	}
+	for from, step := whole.From, 32*time.Hour; err == nil && from.Before(end); {
+		s.Period = fleetapi.Period{From: from, To: slices.MinFunc([]time.Time{from.Add(step), end}, time.Time.Compare)}
 		var page fleetapi.History[Row]
 		page, err = l.ask(client, ctx, s)
 		if isTooLong(page, err) && step > shortest {
@@ -240,6 +250,15 @@ func (l historyList[Row]) print(out io.Writer, found fleetapi.History[Row], zone
 	err := w.Flush()
 	printLacks(out, found, zone)
 	return err
+}
+
+// printOtherPeriod says what an export covers, unless that is what was asked for, up to now.
+func printOtherPeriod(out io.Writer, asked, covered fleetapi.Period, zone *time.Location) {
+	differs := func(a, b time.Time) bool { return a.Sub(b).Abs() >= time.Second }
+	endsNow := asked.To.IsZero() || time.Since(asked.To) < time.Minute && time.Since(covered.To) < time.Minute
+	if differs(asked.From, covered.From) || differs(asked.To, covered.To) && !endsNow {
+		fmt.Fprintf(out, "The export covers %s until %s.\n", covered.From.In(zone).Format(zonedTime), covered.To.In(zone).Format(zonedTime))
+	}
 }
 
 // printLacks keeps an answer that is not whole from passing for one.

@@ -5,6 +5,7 @@ import (
 	"encoding/csv"
 	"encoding/json"
 	"fmt"
+	"os"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -81,7 +82,7 @@ func TestAnExportOfMoreRowsThanOneAnswerHasEachOnce(t *testing.T) {
 			b.AddReport("", fmt.Sprint("bus ", i), nil, &experience.Figures{experience.Joins: 1})
 		}
 	})
-	rows, err := csv.NewReader(strings.NewReader(d.do("history", "vehicles", "--hourly", "--csv", "--to", "2025-01-07T15:00:00Z"))).ReadAll()
+	rows, err := csv.NewReader(strings.NewReader(d.do("history", "vehicles", "--hourly", "--csv", "--from", "2025-01-07T12:00:00Z", "--to", "2025-01-07T15:00:00Z"))).ReadAll()
 	require.NoError(t, err)
 	seen := map[[2]string]bool{}
 	for _, row := range rows[1:] {
@@ -103,4 +104,52 @@ func TestADayWhoseMidnightIsSkippedBeginsAtOne(t *testing.T) {
 	d := deskWithHistory(t, 0, nil)
 	require.Contains(t, d.do("history", "outages", "--from", "2024-03-31", "--to", "2024-04-01", "--zone", "Atlantic/Azores"),
 		"From 2024-03-31 01:00:00 +00 to 2024-04-01 00:00:00 +00")
+}
+
+func TestDaysAddUpInAZoneWhoseMidnightIsWithinAnHour(t *testing.T) {
+	d := deskWithHistory(t, 12, func(b *logbook.Batch) { b.AddReport("", "bus", nil, &experience.Figures{experience.Starts: 1}) })
+	starts := func(flags ...string) (sum int) {
+		var found fleetapi.History[fleetapi.GroupSums]
+		require.NoError(t, json.Unmarshal([]byte(d.do(append([]string{"history", "vehicles", "--json", "--zone", "Asia/Kolkata"}, flags...)...)), &found))
+		for _, row := range found.Rows {
+			sum += row.Starts
+		}
+		return sum
+	}
+	require.Equal(t, 6, starts("--from", "2025-01-07", "--to", "2025-01-08"))
+	require.Equal(t, 6, starts("--from", "2025-01-08", "--to", "2025-01-09", "--hourly"))
+	require.Contains(t, d.do("history", "vehicles", "--csv", "--zone", "Asia/Kolkata", "--from", "2025-01-07", "--to", "2025-01-08"),
+		"The export covers 2025-01-06 23:30:00 IST until 2025-01-07 23:30:00 IST")
+	require.Equal(t, 1, starts("--from", "2025-01-07 18:40", "--to", "2025-01-07 18:50"), "less than an hour is that hour")
+}
+
+func TestWithinAloneMeansUpToNow(t *testing.T) {
+	d := deskWithHistory(t, 1, func(b *logbook.Batch) {
+		b.AddOutage(&fleetapi.Outage{Period: fleetapi.Period{From: b.From(), To: b.From().Add(time.Minute)}, Site: "Quay", Fault: "down"})
+	})
+	require.Contains(t, d.do("history", "outages", "--csv"), "Quay")
+	require.NotContains(t, d.do("history", "outages", "--csv", "--within", "1h"), "Quay")
+}
+
+func TestTheHistoryReadsTimesAsItPrintsThem(t *testing.T) {
+	d := deskWithHistory(t, 0, nil)
+	for zone, times := range map[string][]string{
+		"Europe/Lisbon":   {"2024-10-27 01:30:07 WEST", "2024-10-27 01:30:07 WET", "2024-07-01 12:00:59"},
+		"Asia/Kathmandu":  {"2024-07-01 12:00:07 +0545"},
+		"Atlantic/Azores": {"2024-03-31 01:00:00 +00"},
+	} {
+		for _, text := range times {
+			require.Contains(t, d.do("history", "outages", "--zone", zone, "--from", text), "From "+text)
+		}
+	}
+	require.Contains(t, d.do("history", "outages", "--zone", "Asia/Tokyo", "--from", "2024-07-01 12:00:00 UTC"), "From 2024-07-01 21:00:00 JST")
+	_, err := d.try("history", "outages", "--zone", "Asia/Tokyo", "--from", "2024-07-01 12:00:00 IST")
+	require.ErrorContains(t, err, "IST is not")
+}
+
+func TestEveryExportKeepsAPartAfterASemicolonFromBeingAFormula(t *testing.T) {
+	d := deskWithHistory(t, 0, nil)
+	list := filepath.Join(t.TempDir(), "sites.csv")
+	require.NoError(t, os.WriteFile(list, []byte("name,lon,lat\nQuay,-8.61,41.14\n\"Pier;=1+1\",-8.612,41.142\n"), 0o600))
+	require.Contains(t, d.do("aps", "add", "--list", list), "Pier;'=1+1")
 }

@@ -50,7 +50,7 @@ type Search struct {
 
 // History is an answer from the history.
 type History[Row any] struct {
-	// Period is what was asked for, up to now. For sums it is widened to whole hours, by UTC.
+	// Period is what was asked for, up to now. For sums, each end is rounded down to a whole hour by UTC, which leaves at least one.
 	Period
 	Rows []Row `json:"rows"`
 	// More says that the limit has cut the rows short.

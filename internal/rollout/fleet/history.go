@@ -159,15 +159,26 @@ func fromHistory[Row any](unit time.Duration, ask func(*logbook.Book, context.Co
 			if s.From.After(until) {
 				until = s.From // The answer is empty.
 			}
-			if rounded := s.To.Add(unit - time.Nanosecond).Truncate(unit); s.To.IsZero() || rounded.After(until) {
-				s.To = until
-			} else {
-				s.To = rounded
-			}
+			s.To = endOfPeriod(s.Period, until, unit)
 			answer, err = ask(t.node.book, ctx, s)
 			return answer, historyFailure(err)
 		})
 	}
+}
+
+// endOfPeriod rounds down to a whole unit, as the book does with the start, so that adjoining periods share nothing. It leaves
+// at least one unit, and all of the last to a period that ends at the present.
+func endOfPeriod(asked fleetapi.Period, until time.Time, unit time.Duration) time.Time {
+	end := asked.To.Truncate(unit)
+	if !end.After(asked.From) {
+		end = asked.From.Truncate(unit).Add(unit)
+	}
+	// A caller's "now" has passed by the time that it is read. A boundary between periods is a whole minute.
+	isNow := unit > time.Minute && until.Sub(asked.To) < time.Minute && !asked.To.Truncate(time.Minute).Equal(asked.To)
+	if asked.To.IsZero() || asked.To.After(until) || end.After(until) || isNow {
+		return until
+	}
+	return end
 }
 
 func historyFailure(err error) error {

@@ -44,7 +44,7 @@ function describeIncident(i) {
 // lacks keeps an answer that is not whole from passing for one.
 function lacks({ missing, left_out: leftOut }) {
   const longest = missing.toSorted((a, b) => Date.parse(b.to) - Date.parse(b.from) - (Date.parse(a.to) - Date.parse(a.from))).slice(0, 3);
-  return [...longest.map(({ from, to }) => line(`The history is incomplete from ${zoned(from)} to ${zoned(to)}.`, "warn")),
+  return [...longest.map(({ from, to, site, vehicle }) => line(`The history is incomplete from ${zoned(from)} to ${zoned(to)}${site || vehicle ? `, for ${site || vehicle}` : ""}.`, "warn")),
     ...(missing.length > longest.length ? [line(`It is for ${counted(missing.length - longest.length, "shorter period")} too.`, "warn")] : []),
     ...(leftOut ? [line(`Around then, the fleet told of ${counted(leftOut, "incident")} more than could be kept.`, "warn")] : [])];
 }
