@@ -35,6 +35,14 @@ func (eng *engine) lastSituation() meter.Situation {
 	return eng.situation()
 }
 
+// custodyIn takes no word of another cluster's access point, whose leader keeps another history.
+func (eng *engine) custodyIn(w *apapi.Welcome) *experience.Custody {
+	if w.List.Cluster.Differs(eng.withheld.List.Cluster()) {
+		return &experience.Custody{}
+	}
+	return w.Reports
+}
+
 func (eng *engine) reportIfDue() {
 	if eng.radio != nil && eng.reporter.WantsHello() {
 		eng.radio.hello(nil, nil)
@@ -96,7 +104,7 @@ func (eng *engine) reportForTheLastTime(ctx context.Context) {
 		eng.sendRest(s, func(report *experience.Report) (*experience.Custody, error) {
 			hello.Report = report
 			welcome, err := r.Client.Hello(ctx, hello)
-			return welcome.Reports, err
+			return eng.custodyIn(&welcome), err
 		})
 	}
 	if hasCellular && eng.reporter.HasLastWord() {
