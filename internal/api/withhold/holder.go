@@ -37,7 +37,8 @@ type Holder struct {
 	config Config
 	files  *files
 	// completed is the last era in which HandBack has ended well.
-	completed atomic.Uint32
+	completed  atomic.Uint32
+	unfinished atomic.Pointer[unfinishedReturn]
 
 	// taking is held for a whole change, and comes before mu. Either is enough to read what follows.
 	taking   sync.Mutex

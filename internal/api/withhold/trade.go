@@ -74,14 +74,20 @@ func (h *Holder) HandBack(ctx context.Context, to Server, theirs withheld.Versio
 		}
 		later = later[len(batch):]
 	}
-	err := h.handBackOwed(ctx, to)
+	begun := h.unfinished.Swap(nil)
+	if begun == nil || begun.era != era {
+		begun = &unfinishedReturn{era, map[*withheld.Part]bool{}}
+	}
+	err := h.handBackOwed(ctx, to, begun.sent)
 	if err == nil && era > trust.FirstEra && !state.Lost && state.FoundIn != era {
 		err = to.Return(ctx, originapi.Return{Completes: era})
 	}
-	if err == nil {
-		h.completed.Store(era)
+	if err != nil {
+		h.unfinished.Store(begun)
+		return err
 	}
-	return err
+	h.completed.Store(era)
+	return nil
 }
 
 // laterThan leaves out what a retired key has signed, which no server takes.
@@ -94,8 +100,13 @@ func (h *Holder) laterThan(theirs withheld.Version) originapi.Parts {
 	return signedOf(slices.DeleteFunc(later, func(p *withheld.Part) bool { return p.Signer < oldest }))
 }
 
-func (h *Holder) handBackOwed(ctx context.Context, to Server) error {
-	sent := map[*withheld.Part]bool{}
+// unfinishedReturn has the parts that the origin of an era has taken, so that the next call goes on from there.
+type unfinishedReturn struct {
+	era  uint32
+	sent map[*withheld.Part]bool
+}
+
+func (h *Holder) handBackOwed(ctx context.Context, to Server, sent map[*withheld.Part]bool) error {
 	for {
 		owed := read(h, func(l *withheld.List) []*withheld.Part { return l.Owed(keysOf(h.config.Bundle)) })
 		owed = slices.DeleteFunc(owed, func(p *withheld.Part) bool { return sent[p] })
