@@ -88,7 +88,8 @@ func (m *maintainer) askCity(ctx, round context.Context, lost []lostChunk) (mend
 
 // lostChunks finds what the last heal lacked in the tracks of the titles that are not whole, and the tracks that it may
 // have failed to check. One that no node can read is among those, since mending its manifest may show lost chunks.
-// So are those of its title that a restore has lost, under which sites may hold the same bytes.
+// After a restore, sites may hold the same bytes under any track that was lost. Those of 4616f6b5 don't know duty.AnyTrack, and
+// are told the lost tracks of the same title.
 func (m *maintainer) lostChunks(ctx context.Context) (chunks []lostChunk, unchecked []chunk.TrackID) {
 	short := m.lacks()
 	if short.objects() == 0 {
@@ -102,6 +103,9 @@ func (m *maintainer) lostChunks(ctx context.Context) (chunks []lostChunk, unchec
 			unchecked = append(unchecked, version.Tracks...)
 			for _, later := range m.catalogue.Library.LostVersions(version.Name()) {
 				unchecked = append(append(unchecked, later.Track), later.Kept...)
+			}
+			if err != nil && version.IsRestoredIn(m.catalogue.Era()) {
+				unchecked = append(unchecked, duty.AnyTrack)
 			}
 		}
 		for _, track := range tracks {

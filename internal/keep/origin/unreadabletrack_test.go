@@ -22,7 +22,7 @@ func TestSitesAreToldToKeepATrackThatNoNodeCanRead(t *testing.T) {
 		entry := c.Publish(origintest.Draft("film", 1, 3, 100))
 		manifest, err := c.Operator.Manifest(t.Context(), entry.Manifest)
 		require.NoError(t, err)
-		require.True(t, lossesWithoutTracks(t, c).MayInclude(chunk.ID{Track: manifest.Tracks[0].ID}))
+		require.Equal(t, []chunk.TrackID{manifest.Tracks[0].ID}, lossesWithoutTracks(t, c).Unchecked, "no restore has lost any other")
 	})
 }
 
@@ -46,6 +46,7 @@ func TestSitesAreToldToKeepTheLostVersionsOfATitleThatNoNodeCanRead(t *testing.T
 			require.Contains(t, marks, duty.Mark(track))
 		}
 		require.NotContains(t, marks, duty.Mark(sound.Tracks[0]))
+		require.Contains(t, marks, duty.Mark(duty.AnyTrack), "they may hold the bytes only under a title that is in no list")
 	})
 }
 

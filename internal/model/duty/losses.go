@@ -5,11 +5,15 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"iter"
+	"math"
 	"slices"
 
 	"velmora.example/roadside.git/internal/media/chunk"
 	"velmora.example/roadside.git/internal/model/placement"
 )
+
+// AnyTrack is among the Unchecked if the origin may lack chunks that access points have only under tracks which it doesn't know.
+const AnyTrack chunk.TrackID = math.MaxUint64
 
 // Losses are the chunks of unpurged titles that an origin node lacks. The zero value is none.
 type Losses struct {

@@ -117,6 +117,7 @@ func (v *inventory) comparison(have idSet, hashOf func(chunk.ID) [sha256.Size]by
 // Run does the comparison. It needs no lock, and must have returned before Done.
 func (c *Comparison) Run() {
 	p := &pass{compared: c.of.compared + len(c.marks), spared: slices.Clone(c.of.spared), copies: slices.Clone(c.of.copies)}
+	_, sparesAll := slices.BinarySearch(c.marks, duty.Mark(duty.AnyTrack))
 	for _, id := range c.ids {
 		hash := c.hashOf(id)
 		_, isLost := slices.BinarySearch(c.marks, duty.MarkOf(hash))
@@ -125,7 +126,7 @@ func (c *Comparison) Run() {
 		case hash == [sha256.Size]byte{}: // It has gone, and may be filled again.
 		case isLost:
 			p.spared, p.copies = append(p.spared, id), append(p.copies, duty.LostCopy{Mark: duty.MarkOf(hash), ID: id})
-		case isUnchecked:
+		case isUnchecked || sparesAll:
 			p.spared = append(p.spared, id)
 		default:
 			p.cleared = append(p.cleared, id)

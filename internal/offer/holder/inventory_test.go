@@ -129,6 +129,15 @@ func TestNothingIsDeletedInANewEraUntilItsOriginHasSpoken(t *testing.T) {
 	}
 }
 
+func TestNothingIsDeletedWhileTheOriginMayLackTheChunksOfAnyTrack(t *testing.T) {
+	r, lost := filledWithALostChunk(t, order(1, 1, lanes(0), nil, nil))
+	r.take(telling(order(2, 2, lanes(1), nil, nil), duty.NewLostList(append(listOf(lost...).Marks, duty.Mark(duty.AnyTrack)))))
+	require.Len(t, r.stored, 4)
+	require.Equal(t, lost, r.reportedIDs(), "other titles are mended meanwhile")
+	r.take(telling(order(2, 2, lanes(1), nil, nil), listOf(lost...)))
+	require.Equal(t, lost, r.storedIDs())
+}
+
 func TestAnOriginThatHasOnlyRestartedHoldsUpNoDeleting(t *testing.T) {
 	r, lost := filledWithALostChunk(t, order(1, 1, lanes(0), nil, nil))
 	r.take(telling(order(1, 1, lanes(0), nil, nil), listOf(lost...)))

@@ -8,6 +8,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"velmora.example/roadside.git/internal/api/originapi"
+	"velmora.example/roadside.git/internal/api/trust"
 	"velmora.example/roadside.git/internal/media/chunk"
 	"velmora.example/roadside.git/internal/media/title"
 )
@@ -59,6 +60,11 @@ func (c *Library) Oldest(name string) uint64 {
 		oldest, number = number, number-1-row.value.Skipped
 	}
 	return oldest
+}
+
+// IsRestoredIn reports a title's current version that was published before an era.
+func (v TitleVersion) IsRestoredIn(era uint32) bool {
+	return len(v.Tracks) > 0 && v.number == v.entry.Version && max(v.row.Era, trust.FirstEra) < era
 }
 
 // IsPurged reports a version that is kept only for a held title's sake.
