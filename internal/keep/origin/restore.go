@@ -111,6 +111,9 @@ func (r Refounding) Restore(ctx context.Context, from, snapshotName string) (uin
 	if err != nil {
 		return 0, err
 	}
+	if r.Trial {
+		atRisk = []string{"a trial opens at once, and knows of nothing that was withheld since the backup"}
+	}
 	r.tell(atRisk...)
 	r.tell(chosen.Notes...)
 	if chosen.FoundedAt == 0 {

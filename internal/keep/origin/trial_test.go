@@ -111,7 +111,7 @@ func TestATrialsFolderTakesNoOtherKeysAndLeavesNoTraceElsewhere(t *testing.T) {
 	}
 	_, err = r.Restore(ctx, saved, "")
 	require.NoError(t, err)
-	require.NotContains(t, told.String(), "delete")
+	require.NotRegexp(t, "delete|reopen", told.String())
 	require.NoFileExists(t, besideKeys)
 	after, err := os.ReadDir(saved)
 	require.NoError(t, err)
