@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"path/filepath"
@@ -10,6 +11,7 @@ import (
 
 	"velmora.example/roadside.git/internal/api/originapi"
 	"velmora.example/roadside.git/internal/api/trust"
+	"velmora.example/roadside.git/internal/cli/program"
 	"velmora.example/roadside.git/internal/keep/backup"
 	"velmora.example/roadside.git/internal/keep/origin"
 )
@@ -33,7 +35,11 @@ func backupCommand() *cobra.Command {
 		if cmd.Flags().Changed("reread") {
 			options.Reread = int64(*rereadGB) * 1e9
 		}
-		snapshot, err := options.Save(cmd.Context(), client, op.bundle, args[0])
+		var snapshot backup.Snapshot
+		err := program.OnItsDisk(cmd.Context(), args[0], func(ctx context.Context) (err error) {
+			snapshot, err = options.Save(ctx, client, op.bundle, args[0])
+			return err
+		})
 		if errors.Is(err, backup.ErrIncomplete) {
 			return fmt.Errorf("at the origin, %w\nAll the rest is backed up to %s", err, args[0])
 		} else if err != nil {
@@ -153,7 +159,12 @@ func refound(cmd *cobra.Command, prepare func(origin.Refounding, []string) (stri
 		}
 		tell := func(line string) { fmt.Fprintln(cmd.OutOrStdout(), line) }
 		r.Storage, r.Bundle, r.LastEra, r.Tell = storage, authority.Bundle, backup.EraNote(f.keys+".era"), tell
-		next, err := prepare(r, args)
+		var next string
+		err = program.OnItsDisk(cmd.Context(), r.Dir, func(ctx context.Context) (err error) {
+			cmd.SetContext(ctx)
+			next, err = prepare(r, args)
+			return err
+		})
 		if err == nil {
 			tell(next)
 		}

@@ -1,6 +1,7 @@
 package cli_test
 
 import (
+	"context"
 	"os"
 	"path/filepath"
 	"strings"
@@ -12,6 +13,7 @@ import (
 	"velmora.example/roadside.git/internal/api/trust"
 	"velmora.example/roadside.git/internal/base/durable"
 	"velmora.example/roadside.git/internal/base/durable/mounttest"
+	"velmora.example/roadside.git/internal/cli"
 	"velmora.example/roadside.git/internal/rollout/fleet"
 )
 
@@ -44,4 +46,50 @@ func TestASiteSparesTheFlashAndEndsWhenItsDiskIsBack(t *testing.T) {
 
 	mounttest.Plug(t, disk)
 	require.ErrorIs(t, <-ended, durable.ErrRemounted)
+}
+
+// runUntil runs a daemon, and stops it once it has made a file.
+func runUntil(t *testing.T, file string, args ...string) error {
+	ctx, stop := context.WithCancel(t.Context())
+	defer stop()
+	go func() {
+		for ctx.Err() == nil && !durable.HasAny("/", file) {
+			time.Sleep(20 * time.Millisecond)
+		}
+		stop()
+	}()
+	root := cli.Root()
+	root.SetArgs(args)
+	return root.ExecuteContext(ctx)
+}
+
+func TestAnOriginFoundsNoClusterBelowItsDisk(t *testing.T) {
+	if !mounttest.Inside(t) {
+		return
+	}
+	t.Chdir(t.TempDir())
+	_, err := run(t, "init")
+	require.NoError(t, err)
+	disk := t.TempDir()
+	unplug := mounttest.Plug(t, disk)
+	node, founded := []string{"origin", "--data", disk, "--listen", "127.0.0.1:0"}, filepath.Join(disk, "etcd")
+	require.NoError(t, runUntil(t, founded, node...))
+
+	unplug() // as by a reboot
+	require.ErrorIs(t, runUntil(t, founded, node...), durable.ErrUnmounted)
+	require.NoDirExists(t, founded)
+	mounttest.Plug(t, disk)
+	require.NoError(t, runUntil(t, founded, node...), "a new disk will do")
+}
+
+func TestABackupIsNotBegunBelowItsDisk(t *testing.T) {
+	if !mounttest.Inside(t) {
+		return
+	}
+	d, disk := newDesk(t, fleet.Config{}.Mount), t.TempDir()
+	unplug := mounttest.Plug(t, disk)
+	d.do("backup", disk)
+	unplug()
+	_, err := d.try("backup", disk)
+	require.ErrorIs(t, err, durable.ErrUnmounted)
 }

@@ -183,7 +183,10 @@ func (f *originFlags) run(cmd *cobra.Command) (err error) {
 	config.Memory = memory.OfProcess()
 	config.Memory.TellCollector()
 	go memory.TrimGarbage(cmd.Context())
-	return program.OnItsDisk(cmd.Context(), f.dir, func(ctx context.Context) error {
+	return program.OnAnyDisk(cmd.Context(), f.dir, func(ctx context.Context, absent error) error {
+		if config.AbsentDisk = absent; absent != nil && config.Etcd != nil { // Any node of an outside etcd may take new titles.
+			return absent
+		}
 		node, err := origin.New(ctx, config)
 		if err != nil {
 			return err

@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"velmora.example/roadside.git/internal/base/pause"
@@ -37,6 +38,11 @@ type Pin struct {
 	// Its next start must not take the bare mount point for a new, empty disk.
 	note   string
 	noting sync.Once
+	// absent is Absent's answer.
+	absent error
+	// isStrict is set by HoldFiles, and home is the device that the folder began on.
+	isStrict atomic.Bool
+	home     uint64
 }
 
 // PinFolder pins a folder, which need not exist yet. It fails if the last run lost its disk, and that is not back.
@@ -49,16 +55,27 @@ func PinFolder(dir string) (*Pin, error) {
 	_, err = os.Stat(dir)
 	p.unsure = err != nil && !errors.Is(err, fs.ErrNotExist)
 	p.mountPoint, p.device = mountOf(dir)
-	earlier, _ := os.ReadFile(p.note) // There is seldom one.
-	if len(earlier) > 0 && isOwn(p.note) && p.isBelow(string(earlier)) && isBare(string(earlier)) {
-		return nil, fmt.Errorf("%s: %w at %s. To use the disk below in its place, delete %s", dir, ErrUnmounted, earlier, p.note)
+	if p.home = p.device; p.mountPoint == "" {
+		p.home, _ = deviceOf(string(filepath.Separator)) // Without it, HoldFiles does nothing.
+	}
+	lasting := lastingNote(dir)
+	if err := p.checkNote(p.note, lasting); err != nil {
+		return nil, err
 	}
 	_ = os.Remove(p.note)
-	if p.mountPoint != "" {
-		pins.Store(p, nil)
+	if p.absent = p.checkNote(lasting); p.absent == nil {
+		p.replaceNote(lasting)
 	}
+	pins.Store(p, nil)
 	return p, nil
 }
+
+// Absent fails if the folder was on a disk at its last use, even before a reboot, and now leads to the one below.
+// That looks just like a new, empty disk.
+func (p *Pin) Absent() error { return p.absent }
+
+// HoldFiles is for a process that keeps files open, or knows what the folder held. Nothing is made there once it leads to another disk.
+func (p *Pin) HoldFiles() { p.isStrict.Store(!p.unsure && p.home != 0) }
 
 // isBelow reports whether a disk at a mount point would cover a part of the pinned one.
 func (p *Pin) isBelow(mountPoint string) bool {
@@ -86,18 +103,7 @@ func NoteCrash() {
 	}
 }
 
-func (p *Pin) leaveNote() {
-	if p.mountPoint == "" || within(p.mountPoint, p.note) {
-		return
-	}
-	p.noting.Do(func() {
-		// Without it, only this run is held back. It doesn't go by WriteFile, which would ask the pins again.
-		if file, err := os.OpenFile(p.note, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600); err == nil {
-			_, _ = file.WriteString(p.mountPoint)
-			_ = file.Close()
-		}
-	})
-}
+func (p *Pin) leaveNote() { p.noting.Do(func() { p.writeNote(p.note) }) }
 
 // Watch returns ErrRemounted once another device is mounted in the disk's place or over the folder, or nil when ctx ends.
 // It may hang with the disk, so nothing should wait for it.
@@ -119,7 +125,7 @@ func (p *Pin) Watch(ctx context.Context) error {
 			continue
 		}
 		device, err := deviceOf(p.mountPoint)
-		gone := p.check()
+		gone := p.checkPresent()
 		if gone != nil && !wasGone {
 			slog.Error("nothing is written until the disk is back", "error", gone)
 		}
@@ -131,9 +137,20 @@ func (p *Pin) Watch(ctx context.Context) error {
 	return nil
 }
 
-// check fails while the disk is gone.
+// check fails if nothing may be made in the folder.
 func (p *Pin) check() error {
-	if !isBare(p.mountPoint) {
+	if err := p.checkPresent(); err != nil || !p.isStrict.Load() {
+		return err
+	}
+	if now, err := deviceOf(p.dir); err == nil && now != p.home {
+		return fmt.Errorf("%s: %w", p.dir, ErrRemounted)
+	}
+	return nil
+}
+
+// checkPresent fails while the disk is gone.
+func (p *Pin) checkPresent() error {
+	if p.mountPoint == "" || !isBare(p.mountPoint) {
 		return nil
 	}
 	p.leaveNote()
@@ -144,8 +161,12 @@ func (p *Pin) check() error {
 func checkMounted(path string) (err error) {
 	for key := range pins.Range {
 		p := key.(*Pin) //nolint:forcetypeassert // It has no others.
-		if err == nil && (within(p.dir, path) || within(p.mountPoint, path)) {
+		switch {
+		case err != nil:
+		case within(p.dir, path):
 			err = p.check()
+		case p.mountPoint != "" && within(p.mountPoint, path):
+			err = p.checkPresent()
 		}
 	}
 	return err

@@ -75,7 +75,7 @@ func TestNothingIsMadeUnderABareMountPoint(t *testing.T) {
 	}
 }
 
-func TestOnlyADaemonThatWasToldToStopMayStartOnTheDiskBelow(t *testing.T) {
+func TestOnlyADaemonThatWasToldToStopMayPinTheDiskBelow(t *testing.T) {
 	if !mounttest.Inside(t) {
 		return
 	}
@@ -109,6 +109,29 @@ func TestACrashLeavesWordOfTheDiskAndAKillDoesNot(t *testing.T) {
 	}
 }
 
+func TestAStartKnowsThatTheLastOneHadADisk(t *testing.T) {
+	if !mounttest.Inside(t) {
+		return
+	}
+	disk := t.TempDir()
+	absent := func() error {
+		pin, err := durable.PinFolder(filepath.Join(disk, "ap"))
+		require.NoError(t, err)
+		pin.Release(true)
+		return pin.Absent()
+	}
+	t.Setenv("CACHE_DIRECTORY", t.TempDir())
+	require.NoError(t, absent())
+	unplug := mounttest.Plug(t, disk)
+	require.NoError(t, absent())
+	unplug()
+	t.Setenv("TMPDIR", t.TempDir()) // A reboot empties that.
+	require.ErrorIs(t, absent(), durable.ErrUnmounted)
+	require.ErrorIs(t, absent(), durable.ErrUnmounted)
+	mounttest.Plug(t, disk)
+	require.NoError(t, absent())
+}
+
 // A daemon that began before its disk would go on with its open files below, and make new ones above.
 func TestADiskThatIsMountedOverARunningDaemonEndsIt(t *testing.T) {
 	if !mounttest.Inside(t) {
@@ -117,7 +140,11 @@ func TestADiskThatIsMountedOverARunningDaemonEndsIt(t *testing.T) {
 	dir := t.TempDir()
 	pin, err := durable.PinFolder(dir)
 	require.NoError(t, err)
+	pin.HoldFiles()
 	mounttest.Plug(t, dir)
+	for _, err := range makeAll(dir) {
+		require.ErrorIs(t, err, durable.ErrRemounted)
+	}
 	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
 	defer cancel()
 	require.ErrorIs(t, pin.Watch(ctx), durable.ErrRemounted)

@@ -189,6 +189,9 @@ func (f *tabletFlags) run(cmd *cobra.Command) error {
 		return err
 	}
 	defer func() { pin.Release(cmd.Context().Err() != nil) }()
+	if err := pin.Absent(); err != nil {
+		return err
+	}
 	go func() { _ = pin.Watch(cmd.Context()) }() // A tablet keeps no file open, so a disk that is back needs no restart.
 	t, err := tablet.New(cfg)
 	if err != nil {

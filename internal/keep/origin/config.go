@@ -65,6 +65,8 @@ type Config struct {
 	// A TrustWord that is new renews it.
 	TrustDisk bool
 	TrustWord string
+	// AbsentDisk, if set, says that the folder's disk may only be unmounted. The node then founds no empty cluster, and ends with that error.
+	AbsentDisk error
 	// Clocks, if set, stands in for the machine's clocks where they show that it was put back in time.
 	Clocks func() member.Clocks
 

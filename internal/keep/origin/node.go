@@ -156,7 +156,7 @@ func (n *Node) openMember() (*member.Member, error) {
 	}
 	return member.Open(member.Config{
 		Dir: c.Dir, Group: n.group, Credential: n.credential, TrustDisk: c.TrustDisk, TrustWord: c.TrustWord,
-		Succeeds: staged.FoundedAt, Clocks: c.Clocks, MostHistory: c.KeepReceipts, Log: c.Log,
+		AbsentDisk: c.AbsentDisk, Succeeds: staged.FoundedAt, Clocks: c.Clocks, MostHistory: c.KeepReceipts, Log: c.Log,
 	})
 }
 

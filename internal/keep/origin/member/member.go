@@ -46,6 +46,8 @@ type Config struct {
 	// It is ignored if an earlier start has used it, unless it comes with a new TrustWord.
 	TrustDisk bool
 	TrustWord string
+	// AbsentDisk, if set, ends the node in place of a founding on empty disks.
+	AbsentDisk error
 	// Succeeds is the FoundedAt of the cluster whose backup the folder holds, or 0.
 	Succeeds int64
 	// MostHistory, if set, bounds the time for which etcd keeps what has been overwritten or deleted.
@@ -188,6 +190,9 @@ func (m *Member) step(ctx context.Context, serve func(context.Context, *clientv3
 		}
 		m.self.setProblem(problem)
 	case admit.Pledge:
+		if next.Founding.Blank && m.AbsentDisk != nil {
+			return m.AbsentDisk
+		}
 		return m.self.save(func(s *state) { s.Phase, s.Founding = admit.Pledged, next.Founding })
 	case admit.Rejoin:
 		return m.rejoin(ctx, next, serve)
