@@ -45,12 +45,12 @@ type maintainer struct {
 	backend  backend
 	sweeps   sweeps
 	chores   chan func()
+	// wanted hands mendFromCity what is lost, whenever that is idle.
+	wanted chan []lostChunk
 
 	shortfall atomic.Pointer[shortfall]
 	// damageSeen is set from a sign of damage until the end of the next heal.
 	damageSeen bool
-	// cityFailedAt is when access points last gave none of what is lost.
-	cityFailedAt time.Time
 }
 
 // A backend is what differs between the maintainer of a disk and that of a bucket.
@@ -97,7 +97,7 @@ func (m *maintainer) keep(ctx context.Context) {
 		} else if ctx.Err() == nil {
 			m.config.Log.Warn("can't check the titles yet", "error", err)
 		}
-		m.mendFromCity(ctx)
+		m.tellCity(ctx)
 		select {
 		case <-advanced:
 		case <-m.shelf.Damaged:

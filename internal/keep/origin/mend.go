@@ -4,11 +4,9 @@ import (
 	"cmp"
 	"context"
 	"maps"
-	"math/rand/v2"
 	"net/http"
 	"slices"
 	"sync"
-	"time"
 
 	"velmora.example/roadside.git/internal/api/wire"
 	"velmora.example/roadside.git/internal/base/pause"
@@ -17,13 +15,6 @@ import (
 	"velmora.example/roadside.git/internal/media/chunk"
 	"velmora.example/roadside.git/internal/media/title"
 	"velmora.example/roadside.git/internal/model/duty"
-)
-
-const (
-	// cityWait bounds one round of fetching from access points, since the maintainer does nothing else meanwhile.
-	cityWait = time.Minute
-	// cityRest follows a round that has brought nothing.
-	cityRest = 10 * time.Second
 )
 
 // lostChunk is one of which no node has given a copy.
@@ -43,47 +34,25 @@ func (h *Hooks) setLosses(lost []lostChunk, unchecked []chunk.TrackID) {
 	h.losses.Store(new(duty.NewLosses(marked, unchecked).WithPrints(prints)))
 }
 
-// mendFromCity stores the lost chunks that access points still have. The other nodes then heal from this one.
-func (m *maintainer) mendFromCity(ctx context.Context) {
+// tellCity says what access points must keep, and has that fetched unless a round is under way.
+func (m *maintainer) tellCity(ctx context.Context) {
 	hasHealed := m.shortfall.Load() != nil
 	if m.name != catalogue.Titles || m.hooks.FromCity == nil || !hasHealed {
 		return
 	}
-	round, cancel := context.WithTimeout(ctx, cityWait)
+	bounded, cancel := context.WithTimeout(ctx, cityRound)
 	defer cancel()
 	isClosed := m.catalogue.Withheld.IsClosed() // The lost versions of an unchecked one have yet to be handed back.
-	lost, unchecked := m.lostChunks(round)
+	lost, unchecked := m.lostChunks(bounded)
 	if len(unchecked) == 0 || !isClosed {
 		m.hooks.setLosses(lost, unchecked)
 	}
-	if len(lost) == 0 || time.Since(m.cityFailedAt) < cityRest {
-		return
-	}
-	mended := m.askCity(ctx, round, lost)
-	if mended == 0 {
-		m.cityFailedAt = time.Now()
-		return
-	}
-	m.metrics.healed.Add(float64(mended))
-	m.config.Log.Info("mended lost chunks from access points", "chunks", mended)
-}
-
-// askCity asks until the round ends.
-func (m *maintainer) askCity(ctx, round context.Context, lost []lostChunk) (mended int) {
-	rand.Shuffle(len(lost), func(i, j int) { lost[i], lost[j] = lost[j], lost[i] }) // Those that stall must not use up every round.
-	for _, c := range lost {
-		data, err := m.hooks.FromCity(round, c.id, c.Chunk)
-		if err != nil {
-			continue
+	if len(lost) > 0 {
+		select {
+		case m.wanted <- lost:
+		default:
 		}
-		err = m.shelf.Store.Put(ctx, []title.Object{{Hash: c.Hash, Data: data}})
-		if err != nil {
-			m.config.Log.Error("can't store a lost chunk that an access point has given", "error", err)
-			return mended
-		}
-		mended++
 	}
-	return mended
 }
 
 // lostChunks finds what the last heal lacked in the tracks of the titles that are not whole, and the tracks that it may

@@ -1,15 +1,22 @@
 package origin_test
 
 import (
+	"context"
 	"errors"
 	"path/filepath"
+	"sync/atomic"
 	"testing"
+	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"velmora.example/roadside.git/internal/base/pause"
 	"velmora.example/roadside.git/internal/keep/backup"
 	"velmora.example/roadside.git/internal/keep/blob"
+	"velmora.example/roadside.git/internal/keep/origin"
 	"velmora.example/roadside.git/internal/keep/origin/origintest"
+	"velmora.example/roadside.git/internal/media/chunk"
 	"velmora.example/roadside.git/internal/media/title"
 )
 
@@ -48,4 +55,42 @@ func TestABackupMendsWhatNoNodeHas(t *testing.T) {
 	require.Equal(t, 1, mended)
 	c.AwaitHealed()
 	requirePlays(t, c, "later", later)
+}
+
+func TestALossIsToldWhileAnotherChunkIsSlowlyFetched(t *testing.T) {
+	origintest.InVirtualTime(t, func(t *testing.T) {
+		var host atomic.Pointer[origin.Host]
+		var fetching atomic.Bool
+		var slow, other []title.Object
+		c := origintest.Start(t, 1, func(_ context.Context, h *origin.Host) (func(context.Context) error, error) {
+			host.Store(h)
+			h.FromCity = func(ctx context.Context, _ chunk.ID, want title.Chunk) ([]byte, error) {
+				fetching.Store(true)
+				if want.Hash != slow[0].Hash || !pause.For(ctx, 3*time.Minute) {
+					return nil, errors.New("no copy")
+				}
+				return slow[0].Data, nil
+			}
+			return func(ctx context.Context) error { <-ctx.Done(); return nil }, nil
+		})
+		slow, other = publish(c, "slow", 1), publish(c, "other", 2)
+		c.AwaitHealed()
+		damage := func(o title.Object) title.Chunk {
+			flip(t, filepath.Join(c.Configs[0].Dir, "titles", "*"), o.Data[:32])
+			want := title.Chunk{Hash: o.Hash, Size: int32(len(o.Data))}
+			_, err := c.Operator.Chunk(t.Context(), want)
+			require.Error(t, err)
+			return want
+		}
+		first := damage(slow[0])
+		require.Eventually(t, fetching.Load, time.Minute, 100*time.Millisecond)
+		told := host.Load().Losses()
+		damage(other[0])
+		time.Sleep(5 * time.Second)
+		assert.NotEqual(t, told, host.Load().Losses(), "sites must be told to keep it")
+
+		time.Sleep(4 * time.Minute)
+		_, err := c.Operator.Chunk(t.Context(), first)
+		require.NoError(t, err)
+	})
 }

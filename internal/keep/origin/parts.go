@@ -164,7 +164,7 @@ func (s *service) newBlobMaintainer(n *Node) *maintainer {
 func (s *service) newMaintainer(n *Node, name catalogue.Shelf, shelf *replica.Shelf, leaves func(context.Context, title.Hash) ([]title.Chunk, error)) *maintainer {
 	m := &maintainer{
 		catalogue: s.catalogue, config: &n.config, group: n.group, hooks: &s.host.Hooks, metrics: n.metrics, sideFiles: n.sideFiles, stores: n.stores,
-		blobStore: s.blobStore, manifests: s.manifests, name: name, shelf: shelf, leaves: leaves, chores: make(chan func()),
+		blobStore: s.blobStore, manifests: s.manifests, name: name, shelf: shelf, leaves: leaves, chores: make(chan func()), wanted: make(chan []lostChunk),
 	}
 	inBucket := func(bucket *s3.Store) *bucketBackend {
 		return &bucketBackend{

@@ -60,6 +60,7 @@ func (n *Node) serve(ctx context.Context, etcd *clientv3.Client) error {
 		for _, m := range s.maintainers {
 			group.Go(func() error { m.keep(ctx); return nil })
 			group.Go(func() error { m.scrub(ctx); return nil })
+			group.Go(func() error { m.mendFromCity(ctx); return nil })
 			group.Go(func() error { m.watchPacks(ctx); return nil })
 			shared, isBucket := m.backend.(*bucketBackend)
 			if isBucket {

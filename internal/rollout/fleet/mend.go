@@ -3,6 +3,7 @@ package fleet
 import (
 	"context"
 	"errors"
+	"io"
 	"math/rand/v2"
 	"net/http"
 	"slices"
@@ -20,8 +21,8 @@ import (
 const (
 	// holdersAsked is how many access points one attempt at a lost chunk tries. The next attempt draws others.
 	holdersAsked = 3
-	// holderWait lets a chunk of 3 MB come at 1 Mbps.
-	holderWait = 30 * time.Second
+	// One that sends less than holderStep bytes in holderWait is given up.
+	holderStep, holderWait = 64 << 10, 30 * time.Second
 )
 
 var errNotInCity = errors.New("no access point has given a copy")
@@ -93,17 +94,23 @@ func (n *node) firstCopy(ctx context.Context, copies []cityCopy, want title.Chun
 }
 
 // fetchCopy gives a copy that it has verified.
-func fetchCopy(ctx context.Context, transport *http.Transport, address string, id chunk.ID, want title.Chunk) ([]byte, error) {
-	ctx, cancel := context.WithTimeout(ctx, holderWait)
+func fetchCopy(ctx context.Context, transport http.RoundTripper, address string, id chunk.ID, want title.Chunk) ([]byte, error) {
+	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	patience := time.AfterFunc(holderWait, cancel)
+	defer patience.Stop()
 	body, err := apapi.Peers{Transport: transport}.Chunk(ctx, address, id)
 	if err != nil {
 		return nil, err
 	}
 	defer body.Close()
-	data, err := wire.ReadAll(body, int64(want.Size), int64(want.Size))
-	if err != nil {
-		return nil, err
+	data := make([]byte, want.Size)
+	for step := range slices.Chunk(data, holderStep) {
+		_, err = io.ReadFull(body, step)
+		if err != nil {
+			return nil, err
+		}
+		patience.Reset(holderWait)
 	}
 	err = title.Verify(title.Object{Hash: want.Hash, Data: data})
 	if err != nil {
