@@ -59,7 +59,8 @@ func mendCommand() *cobra.Command {
 		Use:   "mend DIR",
 		Short: "Give a running origin the chunks that it has lost, from a backup",
 		Long: "Send the origin each object that roadside nodes counts as MISSING, from the backup in DIR.\n" +
-			"Any backup that has the bytes will do, and no title changes. The origin asks access points by itself.",
+			"Any backup that has the bytes will do, or a stopped node's folder, and no title changes.\n" +
+			"The origin asks access points by itself.",
 		Args: cobra.ExactArgs(1),
 	}
 	return op.operate(cmd, func(client *originapi.Client, args []string) error {

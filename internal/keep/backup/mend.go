@@ -21,7 +21,7 @@ import (
 const (
 	// healedEvery is the time between two looks at whether the origin has taken what was sent.
 	healedEvery = 250 * time.Millisecond
-	// healedWait is how long it gets for that. A node may first spend a minute on access points.
+	// healedWait is how long it gets for that.
 	healedWait = 3 * time.Minute
 )
 
@@ -61,7 +61,7 @@ func Mend(ctx context.Context, client *originapi.Client, dir string) (mended int
 		}
 		for _, hash := range slices.DeleteFunc(lost, func(hash title.Hash) bool { return sent[hash] || lacking[hash] }) {
 			err := send(ctx, client, hash, saved, blobs)
-			if blob.Lost(err) {
+			if hasNoCopy(err) {
 				lacking[hash] = true
 				continue
 			}
@@ -103,7 +103,7 @@ func send(ctx context.Context, client *originapi.Client, hash title.Hash, stores
 	var data []byte
 	for _, store := range stores {
 		data, err = blob.ReadAll(store.Open(ctx, hash))
-		if !blob.Lost(err) {
+		if !hasNoCopy(err) {
 			break
 		}
 	}

@@ -209,6 +209,9 @@ func (r Refounding) Salvage(ctx context.Context) (era uint32, err error) {
 		for _, digest := range lost {
 			r.tell(fmt.Sprintf("this node lacks the fleet's blob %s: roadside status and roadside viewing say if it can't be made anew", digest))
 		}
+		if err := r.tellLacking(ctx, stores, next.snapshot); err != nil {
+			return err
+		}
 		era = next.era
 		return r.stage(next.snapshot, era, next.identity)
 	})
@@ -216,6 +219,24 @@ func (r Refounding) Salvage(ctx context.Context) (era uint32, err error) {
 		return 0, err
 	}
 	return era, attemptsNote(r.Dir).forget()
+}
+
+// tellLacking keeps the operator from emptying the only folder that has a film. The newest log may be that of a node which was full, or still healing.
+func (r Refounding) tellLacking(ctx context.Context, stores *stores, snapshot originapi.Snapshot) error {
+	if r.S3 != nil {
+		return nil
+	}
+	if err := stores.awaitSurvey(ctx); err != nil {
+		return err
+	}
+	lacking, err := backup.Lacking(ctx, snapshot, stores.titles)
+	for _, what := range lacking {
+		r.tell("this node lacks " + what)
+	}
+	if len(lacking) > 0 {
+		r.tell("another node's folder may have the only copy: erase none, but move them aside, and once the origin runs give each to roadside mend")
+	}
+	return err
 }
 
 // SalvageOutside begins a new era on what an outside etcd holds, as after that was put back from a snapshot.
