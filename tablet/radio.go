@@ -153,6 +153,7 @@ func (r *radio) welcomed(w apapi.Welcome) {
 	if eng.placement.worksUnder(w.Number) { // it may have caught up with the tablet
 		eng.lookAgain()
 	}
+	w.List.Epoch = w.ListEpoch
 	eng.withheld.Welcomed(r.list, w.List, w.CutOff)
 	eng.catalog.Welcomed(r.Site, w.Leases)
 }

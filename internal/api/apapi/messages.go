@@ -92,7 +92,8 @@ type Welcome struct {
 	// Offers has one entry for each Look.
 	Offers []bidding.Offer
 	// List is the version of the access point's list of what is withheld. It is zero if it has none.
-	List withheld.Version `cbor:",omitzero"`
+	List      withheld.Version `cbor:",omitzero"`
+	ListEpoch withheld.Epoch   `cbor:",omitzero"`
 	// CutOff says that it does not hear the origin, so that list may lack any change.
 	CutOff bool `cbor:",omitzero"`
 	// Reports answers for the Hello's Report and Awaited. Release 6 takes each report, and says nothing.

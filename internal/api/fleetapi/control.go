@@ -75,10 +75,11 @@ type Beat struct {
 	// Revocations is the version of the list whose changes it wants, or zero for the whole list. It is in a
 	// stream's first Beat, and in those after it has changed.
 	Revocations *trust.ListVersion `cbor:"12,keyasint,omitempty"`
-	// List is the version of the list of what is withheld that is in force, and WantsList that whose changes it wants,
+	// List is the version of the list of what is withheld that is in force and saved, and WantsList that whose changes it wants,
 	// or zero for the whole list. Each is in a stream's first Beat, and in those after it has changed.
 	List      *withheld.Version `cbor:"71,keyasint,omitempty"`
 	WantsList *withheld.Version `cbor:"72,keyasint,omitempty"`
+	ListEpoch withheld.Epoch    `cbor:"73,keyasint,omitempty"`
 	// Visits has the track of each tablet that has come since the last Beat.
 	Visits []chunk.TrackID `cbor:"24,keyasint,omitempty"`
 	// Reports are tablets' word on what passengers get.
@@ -174,8 +175,9 @@ type News struct {
 	// Purges come with Passes: all that the node knows with the first, and then those that are new.
 	Purges []originapi.Purge `cbor:"70,keyasint,omitempty"`
 	// List is the version of the node's list of what is withheld, and Withheld what the agent lacks of that.
-	List     *withheld.Version `cbor:"71,keyasint,omitempty"`
-	Withheld originapi.Parts   `cbor:"72,keyasint,omitempty"`
+	List      *withheld.Version `cbor:"71,keyasint,omitempty"`
+	ListEpoch withheld.Epoch    `cbor:"73,keyasint,omitempty"`
+	Withheld  originapi.Parts   `cbor:"72,keyasint,omitempty"`
 	// Servers replaces the list of the addresses of the nodes that only serve.
 	Servers *[]string `cbor:"50,keyasint,omitzero"`
 	// Atlas names the blob by which tablets turn routes into access points.

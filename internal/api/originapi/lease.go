@@ -146,18 +146,26 @@ func (h *HeldLease) follow(ctx context.Context, bundle *trust.Bundle, from Grant
 	return next, nil
 }
 
+// signedLease is a FullLease as it is encoded.
+type signedLease struct {
+	FullLease
+	ListEpoch withheld.Epoch `cbor:"21,keyasint,omitempty"`
+}
+
 // Sign gives it as it travels.
 func (l FullLease) Sign(authority *trust.Authority) (trust.Signed, error) {
-	payload, err := wire.CBOR.Marshal(l)
+	payload, err := wire.CBOR.Marshal(signedLease{l, l.List.Epoch})
 	return authority.Sign(trust.DomainLease, payload), err
 }
 
-func openLease(bundle *trust.Bundle, signed trust.Signed) (l FullLease, err error) {
+func openLease(bundle *trust.Bundle, signed trust.Signed) (FullLease, error) {
+	var l signedLease
 	payload, err := bundle.Verify(trust.DomainLease, signed)
 	if err == nil {
 		err = wire.CBOR.Unmarshal(payload, &l)
 	}
-	return l, err
+	l.List.Epoch = l.ListEpoch
+	return l.FullLease, err
 }
 
 // passParts are those of any Pass. Only that of a view which began by lease has an Extract.

@@ -57,12 +57,18 @@ func (l Lookup) LastPurged() uint64 {
 	return max(l.Oldest, 1) - 1
 }
 
+// signedLookup is a Lookup as it is encoded.
+type signedLookup struct {
+	Lookup
+	ListEpoch withheld.Epoch `cbor:",omitempty"`
+}
+
 // NewNonce draws the nonce for one lookup.
 func NewNonce() string { return rand.Text() }
 
 // Sign gives the lookup as it travels.
 func (l Lookup) Sign(authority *trust.Authority) ([]byte, error) {
-	payload, err := wire.CBOR.Marshal(l)
+	payload, err := wire.CBOR.Marshal(signedLookup{l, l.List.Epoch})
 	if err != nil {
 		return nil, err
 	}
@@ -91,11 +97,12 @@ func VerifyLookup(bundle *trust.Bundle, answer []byte) (Lookup, error) {
 	if err != nil {
 		return Lookup{}, err
 	}
-	var lookup Lookup
+	var lookup signedLookup
 	if err := wire.CBOR.Unmarshal(payload, &lookup); err != nil {
 		return Lookup{}, err
 	}
-	return lookup, nil
+	lookup.List.Epoch = lookup.ListEpoch
+	return lookup.Lookup, nil
 }
 
 // Lookup asks for a title's current version, and returns the answer for OpenLookup. The answer

@@ -161,7 +161,7 @@ func ReadGrounds(r *http.Request) (Grounds, error) {
 func (c *Client) OpenTracks(ctx context.Context, id chunk.TrackID, pass Pass) (tracks []chunk.TrackID, given withheld.Version, err error) {
 	request := Grounds{Pass: pass}.Request(fmt.Sprint(PathOpen, id))
 	err = c.each(ctx, request, func(resp *http.Response) error {
-		_, _ = fmt.Sscan(resp.Header.Get(headerList), &given.Cluster, &given.Era, &given.Revision) // What is missing stays 0, and vouches for less.
+		_, _ = fmt.Sscan(resp.Header.Get(headerList), &given.Cluster, &given.Era, &given.Revision, &given.Epoch) // What is missing stays 0, and vouches for less.
 		return wire.CBOR.Decode(resp, maxAnswerBytes, &tracks)
 	})
 	return tracks, given, err
@@ -169,7 +169,7 @@ func (c *Client) OpenTracks(ctx context.Context, id chunk.TrackID, pass Pass) (t
 
 // WriteOpenTracks answers OpenTracks.
 func WriteOpenTracks(w http.ResponseWriter, tracks []chunk.TrackID, given withheld.Version) error {
-	w.Header().Set(headerList, fmt.Sprint(given.Cluster, given.Era, given.Revision))
+	w.Header().Set(headerList, fmt.Sprint(given.Cluster, given.Era, given.Revision, given.Epoch))
 	return wire.CBOR.Write(w, tracks)
 }
 

@@ -47,7 +47,7 @@ func BenchmarkACitysList(b *testing.B) {
 		entries := cityEntries(tablets)
 		dated := entries[0].Track
 		version := withheld.Version{Cluster: 1, Era: 1, Revision: int64(len(entries))}
-		whole, h := Sign(authority, 0, version, entries), new(Holder)
+		whole, h := Sign(authority, 0, version, nil, entries), new(Holder)
 		b.Run(fmt.Sprint("take whole, tablets=", tablets), func(b *testing.B) {
 			before := liveBytes()
 			for b.Loop() {

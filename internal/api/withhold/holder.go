@@ -130,7 +130,7 @@ func (h *Holder) take(signed originapi.Parts, isFirstHand bool) error {
 		return err
 	}
 	last := parts[len(parts)-1]
-	isFound := h.state.Lost && isFirstHand && (change.Whole || parts[0].From == 0 && last.To == h.list.Version())
+	isFound := h.state.Lost && isFirstHand && (change.Whole || parts[0].From == 0 && h.list.Compare(last.To) == withheld.Same)
 	if len(change.Parts) == 0 && !isFound {
 		return nil
 	}
@@ -230,6 +230,11 @@ func (h *Holder) Cluster() withheld.Cluster { return read(h, (*withheld.List).Cl
 
 // Version is withheld.List.Version.
 func (h *Holder) Version() withheld.Version { return read(h, (*withheld.List).Version) }
+
+// Compare is withheld.List.Compare.
+func (h *Holder) Compare(theirs withheld.Version) withheld.Relation {
+	return read(h, func(l *withheld.List) withheld.Relation { return l.Compare(theirs) })
+}
 
 // Latest is withheld.List.Proven.
 func (h *Holder) Latest() withheld.Version {

@@ -86,13 +86,13 @@ func (b *bench) sign(after int64, to withheld.Version, serial string, names ...s
 		key := withheld.Key{Kind: withheld.Credential, Subject: "ap/" + name}
 		entries = append(entries, withheld.Entry{Key: key, Revision: to.Revision, Since: withheld.Stamp{Era: to.Era, Count: to.Revision}, Serial: serial})
 	}
-	return Sign(b.authority, after, to, entries)
+	return Sign(b.authority, after, to, nil, entries)
 }
 
 func (b *bench) purge(after int64, to withheld.Version, first chunk.TrackID) originapi.Parts {
 	entry := withheld.Purged(first, withheld.Forever)
 	entry.Revision = to.Revision
-	return Sign(b.authority, after, to, []withheld.Entry{entry})
+	return Sign(b.authority, after, to, nil, []withheld.Entry{entry})
 }
 
 func (b *bench) take(offers ...originapi.Parts) {

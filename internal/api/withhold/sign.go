@@ -13,8 +13,8 @@ func keysOf(bundle *trust.Bundle) withheld.Keys {
 }
 
 // Sign gives the run of the entries that changed after a revision. It takes over the slice.
-func Sign(authority *trust.Authority, after int64, to withheld.Version, entries []withheld.Entry) (signed originapi.Parts) {
-	for _, part := range withheld.Run(after, to, entries, keysOf(authority.Bundle)) {
+func Sign(authority *trust.Authority, after int64, to withheld.Version, history withheld.History, entries []withheld.Entry) (signed originapi.Parts) {
+	for _, part := range withheld.Run(after, to, history, entries, keysOf(authority.Bundle)) {
 		signed = append(signed, sign(authority, part))
 	}
 	return signed
@@ -45,6 +45,7 @@ func Verify(bundle *trust.Bundle, signed originapi.Parts) (parts []*withheld.Par
 		if err != nil {
 			return nil, err
 		}
+		part.To.Epoch = part.History.At(part.To.Revision)
 		parts = append(parts, part)
 	}
 	return parts, nil

@@ -55,17 +55,21 @@ func (h *Holder) Owes(theirs withheld.Version) bool {
 	return read(h, func(l *withheld.List) bool {
 		era := l.Version().Era
 		isUntold := era > trust.FirstEra && h.completed.Load() != era
-		isOurs := theirs.Cluster == 0 || theirs.Cluster == l.Cluster()
-		return isOurs && (isUntold || l.Owes() || theirs.Cluster != 0 && theirs.Less(l.Proven(keysOf(h.config.Bundle))))
+		relation := l.Compare(theirs)
+		return relation != withheld.Foreign && (relation == withheld.Forked || isUntold || l.Owes() || theirs.Cluster != 0 && theirs.Less(l.Proven(keysOf(h.config.Bundle))))
 	})
 }
 
-// HandBack gives a server what it lacks: what is later than its version, and what a restore has undone. It ends with the
+// HandBack gives a server what it lacks: the proof of a fork, what is later than its version, and what a restore has undone. It ends with the
 // holder's word that this is all, which a restored origin waits for. A holder that has lost its files since gives no such word.
 func (h *Holder) HandBack(ctx context.Context, to Server, theirs withheld.Version) error {
 	h.mu.RLock()
 	era, state := h.list.Version().Era, h.state
 	h.mu.RUnlock()
+	err := h.showFork(ctx, to, theirs)
+	if err != nil {
+		return err
+	}
 	for later := h.laterThan(theirs); len(later) > 0; {
 		batch := batchOf(later)
 		err := to.Return(ctx, originapi.Return{Parts: batch})
@@ -78,7 +82,7 @@ func (h *Holder) HandBack(ctx context.Context, to Server, theirs withheld.Versio
 	if begun == nil || begun.era != era {
 		begun = &unfinishedReturn{era, map[*withheld.Part]bool{}}
 	}
-	err := h.handBackOwed(ctx, to, begun.sent)
+	err = h.handBackOwed(ctx, to, begun.sent)
 	if err == nil && era > trust.FirstEra && !state.Lost && state.FoundIn != era {
 		err = to.Return(ctx, originapi.Return{Completes: era})
 	}
@@ -90,14 +94,47 @@ func (h *Holder) HandBack(ctx context.Context, to Server, theirs withheld.Versio
 	return nil
 }
 
-// laterThan leaves out what a retired key has signed, which no server takes.
+// Fork gives the proof that the list's era has forked, or nil.
+func (h *Holder) Fork() originapi.Parts {
+	if read(h, func(l *withheld.List) bool { return l.Rivals(keysOf(h.config.Bundle)) == nil }) {
+		return nil
+	}
+	rivals, own := h.branches()
+	return slices.Concat(own[:min(len(own), 1)], rivals)
+}
+
+// branches gives as much of the rivals, and of the list's latest parts, as fits a request each.
+func (h *Holder) branches() (rivals, own originapi.Parts) {
+	h.mu.RLock()
+	defer h.mu.RUnlock()
+	return batchOf(signedOf(h.list.Rivals(keysOf(h.config.Bundle)))), batchOf(h.accepted(h.list.Branch()))
+}
+
+// showFork sends both branches, since either may be the server's.
+func (h *Holder) showFork(ctx context.Context, to Server, theirs withheld.Version) (err error) {
+	if h.Compare(theirs) != withheld.Forked {
+		return nil
+	}
+	rivals, own := h.branches()
+	for _, parts := range []originapi.Parts{own, rivals} {
+		if err == nil && len(parts) > 0 {
+			err = to.Return(ctx, originapi.Return{Parts: parts})
+		}
+	}
+	return err
+}
+
 func (h *Holder) laterThan(theirs withheld.Version) originapi.Parts {
 	if theirs.Cluster == 0 {
 		return nil
 	}
-	later := read(h, func(l *withheld.List) []*withheld.Part { return l.After(theirs) })
+	return h.accepted(read(h, func(l *withheld.List) []*withheld.Part { return l.After(theirs) }))
+}
+
+// accepted leaves out what a retired key has signed, which no server takes.
+func (h *Holder) accepted(parts []*withheld.Part) originapi.Parts {
 	oldest := keysOf(h.config.Bundle).Oldest
-	return signedOf(slices.DeleteFunc(later, func(p *withheld.Part) bool { return p.Signer < oldest }))
+	return signedOf(slices.DeleteFunc(parts, func(p *withheld.Part) bool { return p.Signer < oldest }))
 }
 
 // unfinishedReturn has the parts that the origin of an era has taken, so that the next call goes on from there.
@@ -126,8 +163,8 @@ func (h *Holder) handBackOwed(ctx context.Context, to Server, sent map[*withheld
 
 // batchOf gives the first of some parts, and as many more as fit a request.
 func batchOf(parts originapi.Parts) originapi.Parts {
-	n, size := 1, len(parts[0])
-	for ; n < len(parts) && size+len(parts[n]) <= returnBytes; n++ {
+	n, size := 0, 0
+	for ; n < len(parts) && (n == 0 || size+len(parts[n]) <= returnBytes); n++ {
 		size += len(parts[n])
 	}
 	return parts[:n]

@@ -100,7 +100,7 @@ func TestAnotherClustersListWithholdsNothingAtTheOrigin(t *testing.T) {
 		require.NoError(t, err)
 		for _, era := range []uint32{1, film.List.Era, film.List.Era + 1} {
 			theirs := withheld.Version{Cluster: withheld.ClusterOf("another"), Era: era, Revision: film.List.Revision + 1000}
-			parts := withhold.Sign(c.Authority, 0, theirs, []withheld.Entry{withheld.Purged(film.Tracks[0], withheld.Forever)})
+			parts := withhold.Sign(c.Authority, 0, theirs, nil, []withheld.Entry{withheld.Purged(film.Tracks[0], withheld.Forever)})
 			require.Equal(t, http.StatusConflict, wire.Status(c.Operator.Return(t.Context(), originapi.Return{Parts: parts})), "era %d", era)
 		}
 		requireStates(t, c, map[string]originapi.State{"film": originapi.Live})
@@ -112,7 +112,7 @@ func TestAnOriginStopsOnceItHearsThatARestoredOneHasReplacedIt(t *testing.T) {
 		c := origintest.Start(t, 1, nil)
 		successor := withheld.Version{Cluster: listVersionOf(t, c).Cluster, Era: 7, Revision: 1}
 		// It may stop before it has answered.
-		_ = c.Client(c.Authority.Bundle, 0).Return(t.Context(), originapi.Return{Parts: withhold.Sign(c.Authority, 0, successor, nil)})
+		_ = c.Client(c.Authority.Bundle, 0).Return(t.Context(), originapi.Return{Parts: withhold.Sign(c.Authority, 0, successor, nil, nil)})
 		c.Await(func() error { return stoppedFor(c, 0, "--era 8") })
 	})
 }

@@ -109,7 +109,7 @@ func (s *stocked) records(t *testing.T, node int) (records []string) {
 			if isWrittenAtEachStart(kv) {
 				kv.ModRevision = 0
 			}
-			if string(kv.Key) != "origin/head" {
+			if string(kv.Key) != "origin/head" && !bytes.HasPrefix(kv.Key, []byte("origin/epoch/")) { // Each start adds one.
 				records = append(records, fmt.Sprintf("%q %q %d %d", kv.Key, kv.Value, kv.CreateRevision, kv.ModRevision))
 			}
 		}

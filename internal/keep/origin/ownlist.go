@@ -101,8 +101,10 @@ func (l *ownList) takeFromPeer(parts originapi.Parts) {
 
 // forPeer gives what another node lacks.
 func (l *ownList) forPeer(_ *http.Request, has withheld.Version) (originapi.Parts, error) {
-	source := l.source.Load()
+	source, fork := l.source.Load(), l.Fork()
 	switch {
+	case fork != nil:
+		return append(l.After(has), fork...), nil
 	case source != nil && l.Latest().Less(source.Version()):
 		return source.After(has), nil
 	case l.IsLost():

@@ -94,24 +94,26 @@ func (t returns) take(r *http.Request, in originapi.Return) (done struct{}, err 
 	return done, t.catalogue.Withheld.Complete(ctx, site)
 }
 
-// checkHistory fails if the origin has signed a later list than the cluster has. The cluster has then lost changes that it
+// checkHistory fails if the origin has signed a list that the cluster has not reached, or one of another branch. The cluster has then lost changes that it
 // acknowledged, and would give their revisions again. It reports false if it can't tell yet.
 func (w *Withheld) checkHistory(ctx context.Context) (isSure bool, err error) {
+	const way = "Stop every node, and salvage or restore the cluster"
 	heard := w.held.Latest()
-	isAhead := func() bool {
-		ours := w.catalogue.Withheld.Version()
-		return heard.Cluster == ours.Cluster && ours.Less(heard)
-	}
-	if isAhead() && w.catalogue.Sync(ctx) != nil {
+	if w.catalogue.Withheld.Compare(heard) == withheld.Ahead && w.catalogue.Sync(ctx) != nil {
 		return false, nil //nolint:nilerr // A node with no majority may just be behind.
 	}
-	if !isAhead() {
-		return true, nil
+	relation, ours := w.catalogue.Withheld.Compare(heard), w.catalogue.Withheld.Version()
+	if relation == withheld.Forked {
+		_ = w.held.Hear(w.sign(heard.Revision).parts) // The other nodes need both branches, to stop too.
 	}
-	ours := w.catalogue.Withheld.Version()
-	way := "Stop every node, and salvage or restore the cluster"
-	if heard.Era > ours.Era {
-		way = fmt.Sprintf("Another origin has taken its place. To replace that one, salvage or restore this one with --era %d", heard.Era+1)
+	switch {
+	case relation == withheld.Forked, w.held.Compare(ours) == withheld.Forked && w.held.Fork() != nil:
+		return true, fmt.Errorf("%w: the list of what is withheld has had changes that it now lacks, and has gone on to version %v without them. %s", errRolledBack, ours, way)
+	case relation != withheld.Ahead:
+		return true, nil
+	case heard.Era > ours.Era:
+		return true, fmt.Errorf("%w: the list of what is withheld has been at version %v, and is now at %v. Another origin has taken its place. "+
+			"To replace that one, salvage or restore this one with --era %d", errRolledBack, heard, ours, heard.Era+1)
 	}
 	return true, fmt.Errorf("%w: the list of what is withheld has been at version %v, and is now at %v. %s", errRolledBack, heard, ours, way)
 }

@@ -39,6 +39,7 @@ func (n *Node) serve(ctx context.Context, etcd *clientv3.Client) error {
 		}
 		// However soon the node stops, its step is then on record. At etcd's quota, it serves and tries again.
 		if n.borrower == nil {
+			s.startup.beginEpoch(ctx)
 			_ = s.catalogue.Credentials.RecordKeyStep(s.issuer.asItself(ctx), n.config.Authority)
 		}
 		n.clock.awaitSecondOpinion(ctx)
@@ -108,6 +109,7 @@ func (n *Node) startChores(ctx context.Context, s *service, group *errgroup.Grou
 		return
 	}
 	s.router.lend(upstream.Lender{Etcd: etcd, Era: s.catalogue.Era()})
+	group.Go(func() error { s.startup.beginEpochLate(ctx); return nil })
 	group.Go(func() error { s.startup.noteEra(); return nil })
 	group.Go(func() error { s.examiner.examineTitles(ctx); return nil })
 	group.Go(func() error { s.issuer.recordKeys(ctx); return nil })

@@ -30,6 +30,8 @@ type startup struct {
 	bucketGuard       *bucketGuard
 	issuer            *credentialIssuer
 	ownLayout         func(era uint32) catalogue.Layout
+
+	hasEpoch bool
 }
 
 // awaitFounding returns once the mirror is current and the cluster has an era. The first node founds it.
@@ -92,6 +94,23 @@ func (s *startup) checkLayout(ctx context.Context) error {
 		return err
 	}
 	return checkFits(own, layout)
+}
+
+// beginEpoch returns once the changes from now on can be told from any that the cluster has lost, or etcd is at its quota.
+func (s *startup) beginEpoch(ctx context.Context) {
+	for running := true; running; running = pause.For(ctx, settleWait) {
+		err := s.catalogue.Withheld.BeginEpoch(ctx)
+		if s.hasEpoch = err == nil; s.hasEpoch || errors.Is(err, catalogue.ErrQuota) {
+			return
+		}
+	}
+}
+
+// beginEpochLate waits for etcd to have room again.
+func (s *startup) beginEpochLate(ctx context.Context) {
+	for !s.hasEpoch && pause.For(ctx, settleWait) {
+		s.beginEpoch(ctx)
+	}
 }
 
 // takeOverList returns once the catalogue has all that the node's saved list had, and is sure to be no older.

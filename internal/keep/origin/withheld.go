@@ -74,10 +74,16 @@ func (a *answers[T]) get(version withheld.Version, after int64, build func() T) 
 // Version gives that to which After leads.
 func (w *Withheld) Version() withheld.Version {
 	mirrored, held := w.catalogue.Withheld.Version(), w.held.Version()
-	if held.Cluster == mirrored.Cluster && held.Era == mirrored.Era && mirrored.Less(held) {
+	if held.Era == mirrored.Era && mirrored.Compare(held, nil) == withheld.Ahead {
 		return held
 	}
 	return mirrored
+}
+
+// Covers reports whether a version is known to be of the list's history.
+func (w *Withheld) Covers(theirs withheld.Version) bool {
+	relation := w.catalogue.Withheld.Compare(theirs)
+	return relation.IsCovered() || relation == withheld.Ahead && w.held.Compare(theirs).IsCovered()
 }
 
 // After gives what a device with some version lacks, or the whole list for zero. Do not change it.
@@ -95,10 +101,12 @@ func (w *Withheld) mirroredAfter(has withheld.Version) signedRun {
 	if !lacks {
 		return signedRun{to: has}
 	}
-	return w.runs.get(version, after, func() signedRun {
-		to, entries := w.catalogue.Withheld.After(w.authority, after)
-		return signedRun{withhold.Sign(w.authority, after, to, entries), to}
-	})
+	return w.runs.get(version, after, func() signedRun { return w.sign(after) })
+}
+
+func (w *Withheld) sign(after int64) signedRun {
+	to, history, entries := w.catalogue.Withheld.After(w.authority, after)
+	return signedRun{withhold.Sign(w.authority, after, to, history, entries), to}
 }
 
 // Changed gives a channel that is closed at the next change of the Version.

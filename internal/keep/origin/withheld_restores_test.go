@@ -199,7 +199,7 @@ func TestAPurgeHoldsAfterItHasLeftTheList(t *testing.T) {
 	publishSmall(c, 1, "later")
 	later := grantOf("later")
 	require.NoError(t, records.Sync(t.Context()))
-	_, entries := records.Withheld.After(c.Authority, 0)
+	_, _, entries := records.Withheld.After(c.Authority, 0)
 	require.Len(t, entries, 1, "the horizon is all that is left")
 
 	site.meet()

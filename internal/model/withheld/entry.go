@@ -20,32 +20,6 @@ import (
 	"velmora.example/roadside.git/internal/media/title"
 )
 
-// Cluster tells apart origins that have the same keys. A restored origin keeps its backup's. It is 0 if unknown.
-type Cluster uint64
-
-// Differs reports two clusters that are both known, and not the same. The word of one counts for nothing in the other.
-func (c Cluster) Differs(other Cluster) bool { return c != 0 && other != 0 && c != other }
-
-// ClusterOf takes the word that was drawn when a cluster was founded.
-func ClusterOf(lineage string) Cluster { return Cluster(hashOf("cluster " + lineage)) }
-
-// Version names one state of a cluster's list. The zero value is that of a device which has none.
-type Version struct {
-	_       struct{} `cbor:",toarray"`
-	Cluster Cluster
-	// Era rises with each restore, and Revision with each change within an era.
-	Era      uint32
-	Revision int64
-}
-
-// Less orders the versions of one cluster.
-func (v Version) Less(w Version) bool { return v.stamp().Less(w.stamp()) }
-
-func (v Version) stamp() Stamp { return Stamp{Era: v.Era, Count: v.Revision} }
-
-// String implements fmt.Stringer.
-func (v Version) String() string { return fmt.Sprintf("%d.%d", v.Era, v.Revision) }
-
 // A Stamp orders the changes of one entry. Unlike a revision, it outlives a restore.
 type Stamp struct {
 	_     struct{} `cbor:",toarray"`

@@ -36,6 +36,8 @@ type List struct {
 	undone int
 	// latest is the part of the highest version, in the chain or not.
 	latest *Part
+	// rivals are of another branch.
+	rivals []*Part
 }
 
 // held is an entry, and the part that brought it.
@@ -81,8 +83,9 @@ type Change struct {
 	// Whole is set if they replace the list, and EndsViews if they have a new purge or revocation.
 	Whole, EndsViews bool
 
-	chained int
-	oldest  int
+	// Of the Parts, the first are chained, and the last are rivals.
+	chained, rivals int
+	oldest          int
 }
 
 // Consider finds what is news in some parts, whose signatures have been checked. It changes nothing, so that the caller
@@ -96,11 +99,12 @@ func (l *List) Consider(parts []*Part, keys Keys) (c Change, err error) {
 		return c, ErrOtherCluster
 	}
 	has := l.Version()
+	parts, rivals := l.split(parts, keys)
 	if runs := runsOf(parts); len(runs) > 0 && l.yieldsTo(runs, keys) {
 		c.Parts, c.Whole, c.oldest = slices.Clone(runs), true, overruledBelow(runs, keys)
 		parts = parts[len(runs):]
 	} else {
-		parts = slices.DeleteFunc(slices.Clone(parts), func(p *Part) bool { return has != Version{} && !has.Less(p.To) && !p.IsExtract })
+		parts = slices.DeleteFunc(parts, func(p *Part) bool { return has != Version{} && !has.Less(p.To) && !p.IsExtract })
 		if len(parts) > 0 && len(l.chain) > 0 && parts[0].follows(has) {
 			c.Parts = slices.Clone(runsOf(parts))
 			parts = parts[len(c.Parts):]
@@ -113,6 +117,7 @@ func (l *List) Consider(parts []*Part, keys Keys) (c Change, err error) {
 		}
 	}
 	c.EndsViews = slices.ContainsFunc(c.Parts, func(p *Part) bool { return l.hasNews(p, Entry.EndsViews) })
+	c.Parts, c.rivals = append(c.Parts, rivals...), len(rivals)
 	return c, nil
 }
 
@@ -123,7 +128,7 @@ func (l *List) yieldsTo(runs []*Part, keys Keys) bool {
 	if runs[0].From != 0 || runs[0].Signed == nil {
 		return false
 	}
-	if end == l.Version() && l.Wants(keys) == end {
+	if has := l.Version(); has.Compare(end, nil) == Same && len(l.chain) > 0 && l.Wants(keys) == has {
 		return false
 	}
 	for _, p := range slices.Backward(l.chain) {
@@ -173,10 +178,15 @@ func (l *List) Apply(c Change) {
 			l.oldest = max(l.oldest, p.Oldest)
 		}
 	}
-	for _, p := range c.Parts {
+	own := len(c.Parts) - c.rivals
+	for _, p := range c.Parts[:own] {
 		l.Keep(p.To.Cluster)
 		l.noteLatest(p)
 		l.putAll(p)
+	}
+	l.rivals = append(l.rivals, c.Parts[own:]...)
+	if c.Whole {
+		l.rivals = l.Rivals(Keys{Oldest: c.oldest})
 	}
 	if c.Whole || l.undone > 0 {
 		l.undone = len(l.Owed(Keys{}))
@@ -253,11 +263,11 @@ func (l *List) isSignedWithOldKeys(keys Keys) bool {
 
 // Behind reports whether somebody who has a version should be asked for what the list Wants.
 func (l *List) Behind(theirs Version, keys Keys) bool {
-	isOurs := theirs.Cluster != 0 && theirs.Cluster == cmp.Or(l.cluster, theirs.Cluster)
+	isOurs := theirs.Cluster != 0 && l.Compare(theirs) != Foreign
 	return isOurs && (l.Version().Less(theirs) || l.isSignedWithOldKeys(keys))
 }
 
-// After gives what somebody with a version lacks, in order.
+// After gives what somebody with a version lacks, in order. It has no rivals.
 func (l *List) After(has Version) (parts []*Part) {
 	after, lacks := Start(l.Version(), has)
 	if lacks {
@@ -285,11 +295,11 @@ func (l *List) Owed(keys Keys) []*Part {
 	return owed
 }
 
-// Parts gives all from which the list can be made again, in three offers: what a restore undid and the extracts, the chain, and what is later.
+// Parts gives all from which the list can be made again, in three offers: what a restore undid and the extracts, the chain, and what is later or a rival.
 func (l *List) Parts() (earlier, chain, later []*Part) {
 	has := l.Version()
 	earlier = l.partsOf(func(p *Part) bool { return p.To.Era < has.Era || p.Signed == nil || p.IsExtract })
-	return earlier, l.chain, l.partsOf(func(p *Part) bool { return p.Signed != nil && has.Less(p.To) })
+	return earlier, l.chain, append(l.partsOf(func(p *Part) bool { return p.Signed != nil && has.Less(p.To) }), l.rivals...)
 }
 
 // partsOf gives, oldest first, some of the parts that have an entry in force or are the latest.
@@ -308,11 +318,16 @@ func (l *List) partsOf(wanted func(*Part) bool) []*Part {
 	})
 }
 
-// Before gives the entries in force that came in an earlier era than some, less those that a key before the oldest signed.
+// Before gives the entries that came in an earlier era than some, in force or in a rival, less those that a key before the oldest signed.
 func (l *List) Before(era uint32, oldest int) (entries []Entry) {
 	for _, h := range l.entries {
 		if h.part.To.Era < era && !h.part.isRetired(oldest) {
 			entries = append(entries, *h.Entry)
+		}
+	}
+	for _, p := range l.rivals {
+		if p.To.Era < era && !p.isRetired(oldest) {
+			entries = append(entries, p.Entries...)
 		}
 	}
 	return entries

@@ -269,7 +269,7 @@ func (w *world) sign(o origin, has Version) []*Part {
 		return nil
 	}
 	changed := slices.DeleteFunc(slices.Collect(maps.Values(o.entries)), func(e Entry) bool { return e.Revision <= after })
-	run := Run(after, o.version, changed, keysAt(w.step))
+	run := Run(after, o.version, nil, changed, keysAt(w.step))
 	for _, p := range run {
 		p.Signer, p.Signed = keysAt(w.step).InUse, []byte("signed")
 	}

@@ -23,6 +23,8 @@ type Part struct {
 	// IsExtract marks a part of no run, with one revocation that the whole list may have dropped. Only a later entry or the
 	// retirement of its key ends it. No later one leaves the list before that.
 	IsExtract bool `cbor:"6,keyasint,omitempty"`
+	// History has the epochs from that of From to that of To.
+	History History `cbor:"7,keyasint,omitempty"`
 
 	// Signer is the generation of the key that signed it, and Signed the part as it travels. Whoever checks the signature
 	// sets both. They are zero for what a device has on its own word.
@@ -36,17 +38,17 @@ type Keys struct{ InUse, Oldest int }
 // Start gives the revision after which a list must be told to a device that has some version: 0 for the whole list.
 // It reports false if the device lacks nothing.
 func Start(list, has Version) (after int64, lacks bool) {
-	switch {
-	case has.Cluster != list.Cluster || has.Era < list.Era:
+	switch relation := list.Compare(has, nil); {
+	case relation == Foreign || has.Era < list.Era:
 		return 0, true
-	case has.Less(list):
+	case relation == Behind:
 		return has.Revision, true
 	}
 	return 0, false
 }
 
 // Run cuts the entries that changed after a revision into parts. It takes over the slice.
-func Run(after int64, to Version, entries []Entry, keys Keys) (run []*Part) {
+func Run(after int64, to Version, history History, entries []Entry, keys Keys) (run []*Part) {
 	slices.SortFunc(entries, func(a, b Entry) int {
 		return cmp.Or(cmp.Compare(a.Revision, b.Revision), cmp.Compare(a.Kind, b.Kind), cmp.Compare(a.Track, b.Track), cmp.Compare(a.Subject, b.Subject))
 	})
@@ -56,18 +58,21 @@ func Run(after int64, to Version, entries []Entry, keys Keys) (run []*Part) {
 			n++
 		}
 		p := &Part{From: after, To: to, Entries: entries[:n:n], Oldest: keys.Oldest}
+		if n < len(entries) {
+			p.End, p.To.Revision = to.Revision, entries[n-1].Revision
+		}
+		p.History, p.To.Epoch = history.between(after, p.To.Revision), history.At(p.To.Revision)
 		run = append(run, p)
 		if n == len(entries) {
 			return run
 		}
-		p.End, p.To.Revision = to.Revision, entries[n-1].Revision
 		after, entries = p.To.Revision, entries[n:]
 	}
 }
 
 // Extract gives the part that proves one revocation to a device at any version.
 func Extract(of Version, e Entry, keys Keys) *Part {
-	return &Part{From: of.Revision, To: of, Entries: []Entry{e}, Oldest: keys.Oldest, IsExtract: true}
+	return &Part{From: of.Revision, To: of, History: History{{Epoch: of.Epoch, From: of.Revision}}, Entries: []Entry{e}, Oldest: keys.Oldest, IsExtract: true}
 }
 
 func (p *Part) isRetired(oldest int) bool { return p.Signed != nil && p.Signer < oldest }

@@ -101,11 +101,18 @@ func (l *List) Proof(subject string) *Part {
 }
 
 // unknownTo gives a key's entry, unless an answer of the origin's has allowed for it. So a list that is behind holds up no
-// view. An answer of a later era vouches for nothing, since its origin may have lost the entry, and nor does another cluster's.
+// view. An answer of a later era vouches for nothing, since its origin may have lost the entry. Nor does one of another
+// branch or cluster.
 func (l *List) unknownTo(answer Version, key Key) *Entry {
 	h, isListed := l.entries[key.slot()]
-	if !isListed || answer.Cluster != 0 && !answer.Cluster.Differs(l.cluster) && answer.Era == h.part.To.Era && answer.Revision >= h.Revision {
+	if !isListed {
 		return nil
 	}
-	return h.Entry
+	if answer.Cluster == 0 || answer.Era != h.part.To.Era || answer.Revision < h.Revision {
+		return h.Entry
+	}
+	if relation := l.Compare(answer); relation == Forked || relation == Foreign {
+		return h.Entry
+	}
+	return nil
 }

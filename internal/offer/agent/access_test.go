@@ -31,7 +31,7 @@ func newsAt(authority *trust.Authority, n int64) fleetapi.News {
 	if n >= 6 {
 		entries = append(entries, withheld.Entry{Key: withheld.Key{Kind: withheld.Credential, Subject: stolen.Subject()}, Revision: 6})
 	}
-	return fleetapi.News{List: new(revision(n)), Withheld: withhold.Sign(authority, 0, revision(n), entries)}
+	return fleetapi.News{List: new(revision(n)), Withheld: withhold.Sign(authority, 0, revision(n), nil, entries)}
 }
 
 func emptyList(authority *trust.Authority) *withhold.Holder {

@@ -72,7 +72,9 @@ func (l *listLine) meet(news *fleetapi.News) error {
 // hear takes the news of a node that meet has accepted.
 func (l *listLine) hear(news *fleetapi.News) (err error) {
 	if news.List != nil {
-		l.theirs.Store(news.List)
+		theirs := *news.List
+		theirs.Epoch = news.ListEpoch
+		l.theirs.Store(&theirs)
 	}
 	if l.own == nil {
 		return nil
@@ -99,7 +101,7 @@ type listSaid struct {
 func (l *listLine) tell(beat *fleetapi.Beat, said *listSaid) {
 	has, wants := l.versions()
 	if said.has == nil || *said.has != has {
-		beat.List, said.has = &has, &has
+		beat.List, beat.ListEpoch, said.has = &has, has.Epoch, &has
 	}
 	isWanted := wants != has || l.own != nil && l.own.Behind(*l.theirs.Load())
 	switch {

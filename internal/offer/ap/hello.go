@@ -44,6 +44,7 @@ func (g *greeter) hello(r *http.Request, h apapi.Hello) (apapi.Welcome, error) {
 		return apapi.Welcome{}, err
 	}
 	w := apapi.Welcome{Offers: make([]bidding.Offer, len(h.Looks)), List: versionFor(g.list, h.List)}
+	w.ListEpoch = w.List.Epoch
 	terms, _ := g.upstream.passes.Terms()
 	w.Leases, w.CutOff = terms.Leases, !g.upstream.connected()
 	h.Tablet = g.contacts.tablet(r, h.Tablet)

@@ -76,7 +76,7 @@ func (l *accessLine) tellList(list *origin.Withheld, wants *withheld.Version, ne
 		l.wants.CompareAndSwap(wants, &sent) // A beat's word stands.
 	}
 	if version := list.Version(); !l.hasTold || version != l.version {
-		news.List, l.version = &version, version
+		news.List, news.ListEpoch, l.version = &version, version.Epoch, version
 	}
 }
 

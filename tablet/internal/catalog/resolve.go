@@ -11,6 +11,7 @@ import (
 	"velmora.example/roadside.git/internal/api/originapi"
 	"velmora.example/roadside.git/internal/media/chunk"
 	"velmora.example/roadside.git/internal/media/title"
+	"velmora.example/roadside.git/internal/model/withheld"
 	"velmora.example/roadside.git/tablet/internal/edition"
 	"velmora.example/roadside.git/tablet/internal/link"
 	"velmora.example/roadside.git/tablet/internal/task"
@@ -166,7 +167,11 @@ func (c *Catalog) admitBy(ctx context.Context, resolve resolver, name string, ag
 	}
 	first := e.Tracks[0].ID
 	judge := c.verdictOn(first, e.Details, answer)
-	if judge(ageLimit) != nil { // The origin may have lifted an entry, in a list that the tablet lacks.
+	doubting := answer
+	if answer.List.Epoch != c.cfg.Withheld.List.Version().Epoch { // Only the list shows whether the origin has lifted an entry, or lost it.
+		doubting.List = withheld.Version{}
+	}
+	if c.verdictOn(first, e.Details, doubting)(ageLimit) != nil { // The origin may have lifted an entry, in a list that the tablet lacks.
 		c.cfg.Withheld.AwaitVersion(ctx, answer.List)
 		err = judge(ageLimit)
 	}

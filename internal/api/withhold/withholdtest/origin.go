@@ -103,7 +103,7 @@ func (o *Origin) after(has withheld.Version) originapi.Parts {
 			entries = append(entries, e)
 		}
 	}
-	return withhold.Sign(o.authority, after, o.version, entries)
+	return withhold.Sign(o.authority, after, o.version, nil, entries)
 }
 
 // Withheld is part of withhold.Server.

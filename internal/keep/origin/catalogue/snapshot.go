@@ -65,7 +65,7 @@ func (c *Catalogue) Snapshot(ctx context.Context) (originapi.Snapshot, error) {
 
 // passing reports whether a key must not outlive a restore. A restored token could be used twice.
 func (c *Catalogue) passing(key string) bool {
-	for _, prefix := range []string{headKey, WitnessPrefix, c.cluster.prefix, c.Shelves.garbage.prefix, c.Shelves.sweepers.prefix, c.Credentials.tokens.prefix, c.Backups.taken.prefix} {
+	for _, prefix := range []string{headKey, WitnessPrefix, c.cluster.prefix, c.Shelves.garbage.prefix, c.Shelves.sweepers.prefix, c.Credentials.tokens.prefix, c.Backups.taken.prefix, c.Withheld.epochs.prefix} {
 		if strings.HasPrefix(key, prefix) {
 			return true
 		}

@@ -20,6 +20,7 @@ type Withheld struct {
 	log         *AuditLog
 	credentials *Credentials
 	library     *Library
+	epochs      *epochs
 
 	// ageLimit has a row for all tablets, and one for each group. They are written with the tablets' settings.
 	ageLimit *table[withheld.Entry]
@@ -40,7 +41,7 @@ type Withheld struct {
 // newWithheld must come after the tables that it looks at.
 func newWithheld(m *mirror, log *AuditLog, credentials *Credentials, library *Library) *Withheld {
 	w := &Withheld{
-		mirror: m, log: log, credentials: credentials, library: library,
+		mirror: m, log: log, credentials: credentials, library: library, epochs: newEpochs(m),
 		ageLimit: mirrored[withheld.Entry](m, "agelimit", nil),
 		closed:   mirrored[uint32](m, closedKind, nil), completed: mirrored[uint32](m, "completed", nil),
 		merging: make(chan struct{}, 1), merged: map[withheld.Key]withheld.Stamp{},
@@ -75,11 +76,11 @@ func (w *Withheld) Version() withheld.Version {
 }
 
 func (w *Withheld) version() withheld.Version {
-	return withheld.Version{Cluster: w.cluster, Era: w.mirror.now().Era, Revision: w.revision}
+	return withheld.Version{Cluster: w.cluster, Era: w.mirror.now().Era, Revision: w.revision, Epoch: w.epochs.history().At(w.revision)}
 }
 
-// After gives the entries that have changed after a revision, and the version that they lead to. With 0 it gives all.
-func (w *Withheld) After(authority *trust.Authority, after int64) (to withheld.Version, entries []withheld.Entry) {
+// After gives the entries that have changed after a revision, and the version that they lead to, with its history. With 0 it gives all.
+func (w *Withheld) After(authority *trust.Authority, after int64) (to withheld.Version, history withheld.History, entries []withheld.Entry) {
 	w.mirror.mu.RLock()
 	defer w.mirror.mu.RUnlock()
 	add := func(e withheld.Entry, revision int64) {
@@ -113,7 +114,7 @@ func (w *Withheld) After(authority *trust.Authority, after int64) (to withheld.V
 	for _, row := range w.ageLimit.after(after) {
 		add(row.value, row.revision)
 	}
-	return w.version(), entries
+	return w.version(), w.epochs.history(), entries
 }
 
 // Revocation gives the entry that ends a credential, whether or not the list still has it.
