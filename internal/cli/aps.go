@@ -9,6 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"velmora.example/roadside.git/internal/api/fleetapi"
+	"velmora.example/roadside.git/internal/api/originapi"
 )
 
 func apsCommand() *cobra.Command {
@@ -16,8 +17,7 @@ func apsCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "aps", Short: "List, add, retire and revoke access points", Args: cobra.NoArgs}
 	cmd.Flags().BoolVar(&asJSON, "json", false, "print one JSON array")
 	cmd.AddCommand(apsAddCommand(), apsTokensCommand(),
-		apsChangeCommand("retire", "Move access points' copies elsewhere; they serve until that is done", (*fleetapi.Client).Retire),
-		apsChangeCommand("revoke", "End access points' credentials at once; their copies are repaired", (*fleetapi.Client).Revoke))
+		apsRetireCommand(), apsRevokeCommand())
 	return withFleet(cmd, func(ctx context.Context, client *fleetapi.Client, out io.Writer, _ []string) error {
 		aps, err := client.APs(ctx)
 		if err != nil {
@@ -66,9 +66,20 @@ func diskOf(ap *fleetapi.AP) string {
 	return "unknown"
 }
 
-func apsChangeCommand(verb, short string, change func(*fleetapi.Client, context.Context, []string) error) *cobra.Command {
-	cmd := &cobra.Command{Use: verb + " NAME...", Short: short, Args: cobra.MinimumNArgs(1)}
+func apsRetireCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "retire NAME...", Short: "Move access points' copies elsewhere; they serve until that is done", Args: cobra.MinimumNArgs(1)}
 	return withFleet(cmd, func(ctx context.Context, client *fleetapi.Client, _ io.Writer, names []string) error {
-		return change(client, ctx, names)
+		return client.Retire(ctx, names)
+	})
+}
+
+func apsRevokeCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "revoke NAME...", Short: "End access points' credentials at once; their copies are repaired", Args: cobra.MinimumNArgs(1)}
+	return new(operatorFlags).operate(cmd, func(client *originapi.Client, names []string) error {
+		err := fleetapi.NewClient(client).Revoke(cmd.Context(), names)
+		if err != nil {
+			return err
+		}
+		return confirm(cmd.Context(), client, cmd.OutOrStdout(), "", "may trust them")
 	})
 }

@@ -102,6 +102,7 @@ func revokeCommand() *cobra.Command {
 		Use:   "revoke ROLE NAME",
 		Short: "End every credential and token of an ap, tablet, operator, monitor or publisher",
 		Long: "End every credential and token of a name. Enrolling with a new token brings the name back.\n" +
+			"The command ends when every access point that is up has saved the revocation, and names the others.\n" +
 			"A name that the origin has no record of is barred too, but the exit status is 1, since it may be mistyped.",
 		Args: cobra.ExactArgs(2),
 	}
@@ -115,8 +116,7 @@ func revokeCommand() *cobra.Command {
 			return fmt.Errorf("the origin knows of no credential or token of %s/%s: check the role, the spelling and the capitals. "+
 				"That name is barred all the same, and --unrecorded says that it is right", args[0], args[1])
 		}
-		fmt.Fprintf(cmd.OutOrStdout(), "revoked %s/%s\n", args[0], args[1])
-		return nil
+		return confirm(cmd.Context(), client, cmd.OutOrStdout(), fmt.Sprintf("revoked %s/%s\n", args[0], args[1]), "may let it in")
 	})
 }
 

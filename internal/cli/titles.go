@@ -4,16 +4,13 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"net/http"
 	"strings"
 	"time"
 
 	"github.com/dustin/go-humanize"
-	"github.com/dustin/go-humanize/english"
 	"github.com/spf13/cobra"
 
 	"velmora.example/roadside.git/internal/api/originapi"
-	"velmora.example/roadside.git/internal/api/wire"
 )
 
 func titlesCommand() *cobra.Command {
@@ -74,7 +71,7 @@ func purgeCommand() *cobra.Command {
 		Short: "Delete withdrawn titles and replaced versions from the origin, for good",
 		Long: "Delete withdrawn titles, and the replaced versions of live ones, from the origin for good. A playback that\n" +
 			"is still on such a version fails. Chunks that another title shares are kept, and so is a title that is held.\n\n" +
-			"It takes effect at once. The command ends when every access point that is up has confirmed it, and names the others.\n\n" +
+			"It takes effect at once. The command ends when every access point that is up has saved it, and names the others.\n\n" +
 			"Every purge also deletes what unfinished publishes have uploaded, so one that is running uploads again.",
 	}
 	uploads := cmd.Flags().Bool("uploads", false, "name no title, and delete only what unfinished publishes have uploaded")
@@ -105,14 +102,5 @@ func confirmPurges(cmd *cobra.Command, client *originapi.Client, lines string) e
 	if lines == "" {
 		return nil
 	}
-	unconfirmed, doubt := client.Unconfirmed(cmd.Context())
-	fmt.Fprint(cmd.OutOrStdout(), lines)
-	if len(unconfirmed) > 0 {
-		fmt.Fprintf(cmd.OutOrStdout(), "not confirmed by %s, which may serve views that have begun until they hear of it: %s\n",
-			english.Plural(len(unconfirmed), "access point", ""), strings.Join(unconfirmed, ", "))
-	}
-	if wire.Status(doubt) == http.StatusNotFound { // A node of aa21c153 asks for no confirmation.
-		doubt = nil
-	}
-	return doubt
+	return confirm(cmd.Context(), client, cmd.OutOrStdout(), lines, "may serve views that have begun")
 }

@@ -80,6 +80,8 @@ type Beat struct {
 	List      *withheld.Version `cbor:"71,keyasint,omitempty"`
 	WantsList *withheld.Version `cbor:"72,keyasint,omitempty"`
 	ListEpoch withheld.Epoch    `cbor:"73,keyasint,omitempty"`
+	// ListRefused comes with a List whose disk fails, so that no later one is worth waiting for.
+	ListRefused bool `cbor:"74,keyasint,omitempty"`
 	// Visits has the track of each tablet that has come since the last Beat.
 	Visits []chunk.TrackID `cbor:"24,keyasint,omitempty"`
 	// Reports are tablets' word on what passengers get.

@@ -95,6 +95,9 @@ type Change struct {
 	Changes uint64 `json:"changes"`
 }
 
+// TitleName gives that of the title which is changed.
+func (c Change) TitleName() string { return c.Name }
+
 // PurgeRequest purges a title.
 type PurgeRequest struct {
 	Change

@@ -28,6 +28,9 @@ type Claim struct {
 	Stamp title.Hash `json:"stamp,omitzero"`
 }
 
+// TitleName gives that of the title which is claimed.
+func (c Claim) TitleName() string { return c.Name }
+
 // Claimed answers a Claim.
 type Claimed struct {
 	// Holder has the claim now. It is empty if the title is live under the stamp, with its chunks on a majority.

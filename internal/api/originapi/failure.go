@@ -8,6 +8,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"strings"
 	"time"
 
 	"velmora.example/roadside.git/internal/api/trust"
@@ -25,6 +26,18 @@ func lasting(err error) bool {
 	_, untrusted := errors.AsType[*tls.CertificateVerificationError](err)
 	status := wire.Status(err)
 	return untrusted || errors.Is(err, trust.ErrNothingNewer) || status == http.StatusInsufficientStorage || status == http.StatusInternalServerError
+}
+
+const notYetSafe = "the change is in force, and not yet safe"
+
+// NotYetSafe gives the answer to a command that has taken effect, and can't be acknowledged.
+func NotYetSafe(cause error) error {
+	return wire.Errorf(http.StatusInsufficientStorage, "%s: %v", notYetSafe, cause)
+}
+
+// IsNotYetSafe reports such an answer.
+func IsNotYetSafe(err error) bool {
+	return wire.Status(err) == http.StatusInsufficientStorage && strings.Contains(err.Error(), notYetSafe)
 }
 
 // summarise prefers what a node said to the news that another could not be reached.

@@ -2,6 +2,8 @@ package originapi
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"net/http"
 	"net/url"
 	"slices"
@@ -75,7 +77,7 @@ func (c *Client) PurgeEach(ctx context.Context, names []string, isUnrecorded boo
 }
 
 // changeEach changes a title only over the count of changes that it had before the first was changed, however late
-// its turn comes.
+// its turn comes. A change that is not yet safe holds up no other, since a purge may be what makes room.
 func (c *Client) changeEach(ctx context.Context, path string, names []string, request func(Change) any, done func(string, Title)) error {
 	seen := map[string]uint64{}
 	if len(names) > 1 {
@@ -87,10 +89,11 @@ func (c *Client) changeEach(ctx context.Context, path string, names []string, re
 			seen[entry.Name] = entry.Changes
 		}
 	}
+	var unsafe []error
 	for _, name := range names {
 		entry, err := c.Title(ctx, name)
 		if err != nil {
-			return err
+			return errors.Join(append(unsafe, err)...)
 		}
 		change := Change{Name: name, Changes: entry.Changes}
 		// An unknown title has nothing to lose. One that is new since the list gets 0, and so a 412.
@@ -98,13 +101,17 @@ func (c *Client) changeEach(ctx context.Context, path string, names []string, re
 			change.Changes = seen[entry.Name]
 		}
 		var changed Title
-		if err := c.Call(ctx, wire.JSON, http.MethodPost, path, request(change), &changed); err != nil {
-			return err
+		switch err := c.Call(ctx, wire.JSON, http.MethodPost, path, request(change), &changed); {
+		case IsNotYetSafe(err):
+			unsafe = append(unsafe, fmt.Errorf("%s: %w", name, err))
+		case err != nil:
+			return errors.Join(append(unsafe, err)...)
+		default:
+			seen[entry.Name] = changed.Changes
+			done(name, changed)
 		}
-		seen[entry.Name] = changed.Changes
-		done(name, changed)
 	}
-	return nil
+	return errors.Join(unsafe...)
 }
 
 // Sweep has every node delete the chunks that no title names: what abandoned uploads left behind.

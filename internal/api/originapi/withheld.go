@@ -44,7 +44,7 @@ type Awaited struct {
 
 // Unconfirmed waits for the access points that are up to have every purge so far, and names the others.
 func (c *Client) Unconfirmed(ctx context.Context) (names []string, err error) {
-	request := Request{Method: http.MethodGet, Path: PathUnconfirmed, Wait: slowWait}
+	request := Request{Method: http.MethodGet, Path: PathUnconfirmed, Wait: slowWait, Lengthy: true}
 	err = c.each(ctx, request, func(resp *http.Response) error { return wire.JSON.Decode(resp, maxAnswerBytes, &names) })
 	return names, err
 }

@@ -132,6 +132,9 @@ func (b *bench) takeOnADeadDisk() {
 	require.NoError(b.t, os.Rename(b.dir, away))
 	b.take(b.sign(5, b.at(1, 6), "", "stolen"), b.purge(6, b.at(1, 7), 7))
 	require.True(b.t, b.refuses("stolen", "1") && b.ends(7))
+	saved, isRefused, _ := b.Saved()
+	require.Equal(b.t, b.at(1, 5), saved, "a power cut would leave no more")
+	require.True(b.t, isRefused)
 	b.stop()
 	require.NoError(b.t, os.Rename(away, b.dir))
 }
@@ -145,6 +148,8 @@ func TestWhatNoFileCouldNoteOutlastsARestart(t *testing.T) {
 		require.True(t, b.refuses("stolen", "1") && b.ends(7))
 		b.stop()
 		require.NoFileExists(t, b.files.sparePath, "the disk has it now")
+		saved, _, _ := b.Saved()
+		require.Equal(t, b.at(1, 7), saved)
 	}
 }
 

@@ -12,6 +12,7 @@ import (
 
 	"velmora.example/roadside.git/internal/base/diskcall"
 	"velmora.example/roadside.git/internal/base/durable"
+	"velmora.example/roadside.git/internal/model/withheld"
 )
 
 // FileName is that of the list in a daemon's folder.
@@ -40,6 +41,8 @@ type files struct {
 
 	mu      sync.Mutex
 	content []byte
+	// version is the content's, and savedVersion the last that both copies have had.
+	version, savedVersion withheld.Version
 	// written is how much of the content both copies have, or 0 if they must be written anew. Rewrites counts replacements.
 	written, rewrites int
 	// Each change has a number. These are the last one, the last that ends views, and the last in the copies and in the spare.
@@ -103,26 +106,26 @@ func (f *files) readSpare() []byte {
 }
 
 // resume goes on with what both copies have.
-func (f *files) resume(content []byte) {
-	f.note(func() { f.content, f.written = content, len(content) })
+func (f *files) resume(content []byte, version withheld.Version) {
+	f.note(func() { f.content, f.written, f.version, f.savedVersion = content, len(content), version, version })
 }
 
 // begin goes on with what the copies lack. It may wait for the first change.
-func (f *files) begin(content []byte, isDue bool) {
-	f.note(func() { f.content, f.written = content, 0 })
+func (f *files) begin(content []byte, version withheld.Version, isDue bool) {
+	f.note(func() { f.content, f.written, f.version = content, 0, version })
 	if isDue {
-		f.replace(content)
+		f.replace(content, version)
 	}
 }
 
 // add appends a record. For a vital one it waits until a restart would find it, or the disk has had its time.
-func (f *files) add(record []byte, isVital bool) {
+func (f *files) add(record []byte, version withheld.Version, isVital bool) {
 	if f.path == "" {
 		return
 	}
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	f.content = append(f.content, record...)
+	f.content, f.version = append(f.content, record...), version
 	f.changed()
 	if !isVital {
 		return
@@ -158,13 +161,20 @@ func (f *files) awaitNoted(ctx context.Context) error {
 	}
 }
 
-func (f *files) replace(content []byte) {
+// standing gives the version that a power cut would leave, and a channel that is closed after the next write.
+func (f *files) standing() (saved withheld.Version, isRefused bool, next <-chan struct{}) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.savedVersion, f.tried > f.saved, f.progress
+}
+
+func (f *files) replace(content []byte, version withheld.Version) {
 	if f.path == "" {
 		return
 	}
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	f.content, f.written = content, 0
+	f.content, f.written, f.version = content, 0, version
 	f.rewrites++
 	f.changed()
 }
@@ -207,6 +217,7 @@ func (f *files) run(ctx context.Context) {
 func (f *files) save() error {
 	f.mu.Lock()
 	content, written, rewrites, last, lacksVital := f.content, f.written, f.rewrites, f.last, f.saved < f.vital
+	version := f.version
 	f.mu.Unlock()
 	err := f.write(content, written)
 	if err != nil && f.makeRoom != nil {
@@ -226,7 +237,7 @@ func (f *files) save() error {
 	f.note(func() {
 		f.written, f.isFailing, f.tried, f.unnoted = 0, err != nil, last, unnoted
 		if err == nil {
-			f.saved, f.isFiled = last, true
+			f.saved, f.savedVersion, f.isFiled = last, version, true
 		}
 		if err == nil && rewrites == f.rewrites {
 			f.written = len(content)

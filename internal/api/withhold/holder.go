@@ -104,6 +104,17 @@ func (h *Holder) WasSaved() bool {
 // AwaitNoted returns nil once a start would find every purge and revocation so far, or know that it lacks some.
 func (h *Holder) AwaitNoted(ctx context.Context) error { return h.files.awaitNoted(ctx) }
 
+// Saved gives the version that is in force, as far as a power cut would leave it. Only that may be confirmed. It also
+// reports whether the disk has refused the rest. The channel is closed after the next write.
+func (h *Holder) Saved() (version withheld.Version, isRefused bool, next <-chan struct{}) {
+	inForce := h.Version()
+	saved, isRefused, next := h.files.standing()
+	if h.config.Dir == "" || saved.Compare(inForce, nil).IsCovered() && saved.Cluster == inForce.Cluster {
+		return inForce, false, next
+	}
+	return saved, isRefused, next
+}
+
 // Run keeps the files up with the list until ctx ends, and then tries once more.
 func (h *Holder) Run(ctx context.Context) { h.files.run(ctx) }
 
@@ -134,7 +145,7 @@ func (h *Holder) take(signed originapi.Parts, isFirstHand bool) error {
 	if len(change.Parts) == 0 && !isFound {
 		return nil
 	}
-	h.files.add(recordOf(change.Parts), change.EndsViews)
+	h.files.add(recordOf(change.Parts), change.To, change.EndsViews)
 	h.change(change.Whole || isFound, func() {
 		h.list.Apply(change)
 		if isFound {
@@ -164,7 +175,7 @@ func (h *Holder) change(rewrite bool, apply func()) {
 		h.config.InForce.Unknown.Store(h.state.Lost)
 	}
 	if rewrite {
-		h.files.replace(h.content())
+		h.files.replace(h.content(), h.list.Version())
 	}
 }
 

@@ -94,9 +94,9 @@ func (h *Holder) load() (damage error) {
 	}
 	h.state.Lost, h.wasSaved = h.state.Lost || damage != nil, h.wasSaved || len(sound) > 0
 	if damage == nil && len(sound) == 2 && len(copies) == 2 && bytes.Equal(sound[0], sound[1]) {
-		h.files.resume(sound[0])
+		h.files.resume(sound[0], h.list.Version())
 	} else {
-		h.files.begin(h.content(), !isNew || damage != nil || h.wasSaved)
+		h.files.begin(h.content(), h.list.Version(), !isNew || damage != nil || h.wasSaved)
 	}
 	return damage
 }

@@ -17,10 +17,10 @@ import (
 )
 
 // acknowledging serves a request whose answer may tell its caller that a change is in force.
-func acknowledging[In, Out any](c *commandRunner, limit int64, run func(*http.Request, In) (Out, error)) wire.Handler {
+func acknowledging[In, Out any](c *commandRunner, of kind[In], run func(*http.Request, In) (Out, error)) wire.Handler {
 	return func(w http.ResponseWriter, r *http.Request) error {
 		var in In
-		err := wire.JSON.Read(r, limit, &in)
+		err := wire.JSON.Read(r, of.limit, &in)
 		if err != nil {
 			return err
 		}
@@ -28,7 +28,11 @@ func acknowledging[In, Out any](c *commandRunner, limit int64, run func(*http.Re
 		if err != nil {
 			return err
 		}
-		wait, err := c.leasesAgainst(r.Context(), in, out)
+		var wait time.Duration
+		if claimed, _ := any(out).(originapi.Claimed); of.leases != nil && claimed.Holder == "" { // One with a holder acknowledges nothing.
+			err = c.syncer.syncOwnWrites(r.Context())
+			wait = of.leases(c.catalogue.Leases, in)
+		}
 		if err != nil {
 			return err
 		}
@@ -81,39 +85,13 @@ func holdBack(ctx context.Context, wait time.Duration) bool {
 	return true
 }
 
-// leasesAgainst gives the time for which a lease may contradict the answer to a request.
-func (c *commandRunner) leasesAgainst(ctx context.Context, in, out any) (time.Duration, error) {
-	leases := c.catalogue.Leases
-	var wait func() time.Duration
-	switch in := in.(type) {
-	case originapi.Commit:
-		wait = func() time.Duration { return leases.WaitForTitle(in.Name) }
-	case originapi.Change:
-		wait = func() time.Duration { return leases.WaitForTitle(in.Name) }
-	case originapi.Subject:
-		wait = func() time.Duration { return leases.WaitForRevocation(in) }
-	case originapi.LeaseTerm:
-		wait = leases.WaitForTerm
-	case originapi.Claim:
-		claimed, _ := out.(originapi.Claimed)
-		if claimed.Holder == "" { // It says that the title is published already.
-			wait = func() time.Duration { return leases.WaitForTitle(in.Name) }
-		}
-	}
-	if wait == nil {
-		return 0, nil
-	}
-	err := c.syncer.syncOwnWrites(ctx)
-	return wait(), err
-}
-
 // recordPublished enters a version in the history, once it may be acknowledged.
 func (p *publisher) recordPublished(ctx context.Context, manifest *title.Manifest) {
 	if p.config.History == nil {
 		return
 	}
-	wait, err := p.commands.leasesAgainst(ctx, originapi.Change{Name: manifest.Name}, nil)
-	switch {
+	err := p.commands.syncer.syncOwnWrites(ctx)
+	switch wait := p.catalogue.Leases.WaitForTitle(manifest.Name); {
 	case err != nil:
 	case wait == 0:
 		p.record(history.Published, manifest)

@@ -253,6 +253,10 @@ func (g *bucketGuard) setReached(ctx context.Context, changes int64, must bool) 
 	if !must && changes <= last.changes {
 		return nil
 	}
+	if !must { // Those who wait behind this write then need none.
+		latest, _ := g.catalogue.Changes(ctx)
+		changes = max(changes, latest)
+	}
 	changes = max(changes, last.changes)
 	err = g.stores.bucket().SetNote(ctx, noteReached, fmt.Sprintf("%s %d %s", g.identity, changes, strings.Join(g.config.Peers, " ")))
 	if err != nil {
@@ -262,19 +266,22 @@ func (g *bucketGuard) setReached(ctx context.Context, changes int64, must bool) 
 	return nil
 }
 
-// noteBeforeAnswer counts a command in the bucket, if nothing else would show that this node's folder has been put back.
-// It gives up on a bucket that fails, since a purge or a revocation can't wait for one.
-func (g *bucketGuard) noteBeforeAnswer(ctx context.Context) {
-	isAlone := g.member != nil && len(g.group.All) == 1
-	if !isAlone || g.config.S3 == nil || g.lacksBucket() != nil {
-		return
+// noteBeforeAnswer counts the changes so far in the bucket, if nothing else would show that this node's folder has been put back.
+// They are in force whatever it returns, so a bucket that fails holds up no purge or revocation.
+func (g *bucketGuard) noteBeforeAnswer(ctx context.Context) error {
+	if isAlone := g.member != nil && len(g.group.All) == 1; !isAlone || g.config.S3 == nil {
+		return nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, bucketLookEvery)
+	if fault := g.lacksBucket(); fault != nil && !errors.Is(fault, errNoWrites) {
+		return fault
+	}
+	ctx, cancel := context.WithTimeout(ctx, bucketLookWait)
 	defer cancel()
 	changes, err := g.catalogue.Changes(ctx)
-	if err == nil {
-		_ = g.setReached(ctx, changes, false) // The next look at the bucket tries again, and tells of a failure.
+	if err != nil {
+		return err
 	}
+	return g.setReached(ctx, changes, false)
 }
 
 // bucketStatus remembers whether the last look at the bucket failed. It outlasts each service.

@@ -7,7 +7,6 @@ import (
 	"net/http"
 
 	"velmora.example/roadside.git/internal/api/originapi"
-	"velmora.example/roadside.git/internal/api/trust"
 	"velmora.example/roadside.git/internal/api/wire"
 	"velmora.example/roadside.git/internal/keep/origin/catalogue"
 	"velmora.example/roadside.git/internal/keep/origin/outside"
@@ -47,15 +46,20 @@ func (c *commandRunner) Once(r *http.Request, in any, order catalogue.Order, run
 	if err != nil {
 		return nil, wire.Errorf(http.StatusServiceUnavailable, "the change is committed, but %v", err)
 	}
-	c.bucketGuard.noteBeforeAnswer(r.Context())
-	if order.Intent.What != "revoke" && r.URL.Path != originapi.PathPurge {
-		return answer, nil
+	if order.Intent.What == "revoke" || r.URL.Path == originapi.PathPurge {
+		err = c.syncer.syncOwnWrites(r.Context()) // The answer may be a receipt's, and ahead of the mirror.
+		if err == nil {
+			err = c.list.saveBeforeAnswer(r.Context())
+		}
 	}
-	err = c.syncer.syncOwnWrites(r.Context()) // The answer may be a receipt's, and ahead of the mirror.
 	if err != nil {
 		return nil, err
 	}
-	return answer, c.list.saveBeforeAnswer(r.Context())
+	err = c.bucketGuard.noteBeforeAnswer(r.Context())
+	if err != nil {
+		return nil, originapi.NotYetSafe(fmt.Errorf("the bucket has no note of it, so it would be lost if this node's folder were put back: %w", err))
+	}
+	return answer, nil
 }
 
 // Confirm implements Services.
@@ -64,28 +68,15 @@ func (c *commandRunner) Confirm(ctx context.Context, term catalogue.Term) error 
 }
 
 // command serves an operator's request for a change.
-func command[In, Out any](c *commandRunner, limit int64, run func(*http.Request, In) (Out, error)) wire.Handler {
-	return acknowledging(c, limit, func(r *http.Request, in In) (json.RawMessage, error) {
-		return c.Once(r, in, catalogue.Order{Intent: intentOf(in)}, func(ctx context.Context) (any, error) { return run(r.WithContext(ctx), in) })
+func command[In, Out any](c *commandRunner, of kind[In], run func(*http.Request, In) (Out, error)) wire.Handler {
+	return acknowledging(c, of, func(r *http.Request, in In) (json.RawMessage, error) {
+		return c.Once(r, in, catalogue.Order{Intent: of.intent(in)}, func(ctx context.Context) (any, error) { return run(r.WithContext(ctx), in) })
 	})
 }
 
-// intentOf is empty for a title's commands, which name the count of changes that their author saw.
-func intentOf(in any) originapi.Action {
-	switch in := in.(type) {
-	case originapi.TokenRequest:
-		return originapi.Action{What: "token", Objects: trust.Subjects(in.Role, in.Names...)}
-	case originapi.LeaseTerm:
-		return originapi.Action{What: "lease"}
-	case originapi.Subject:
-		return originapi.Action{What: "revoke", Objects: trust.Subjects(in.Role, in.Name)}
-	}
-	return originapi.Action{}
-}
-
 // question serves an operator's request that has a body, and does no harm if it is repeated. The body may have taken long.
-func question[In, Out any](c *commandRunner, limit int64, answer func(*http.Request, In) (Out, error)) wire.Handler {
-	return acknowledging(c, limit, func(r *http.Request, in In) (out Out, err error) {
+func question[In, Out any](c *commandRunner, of kind[In], answer func(*http.Request, In) (Out, error)) wire.Handler {
+	return acknowledging(c, of, func(r *http.Request, in In) (out Out, err error) {
 		err = c.Confirm(r.Context(), nil)
 		if err != nil {
 			return out, err

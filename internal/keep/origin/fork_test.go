@@ -1,6 +1,7 @@
 package origin_test
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -10,6 +11,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -132,13 +134,43 @@ func TestALoneNodeNoticesThatItsFolderLacksItsLastChange(t *testing.T) {
 	require.False(t, startsOnAnOlderCopy(t, func(c *origintest.Cluster, _ *blobtest.Door) { publish(c, "later", 2) }))
 }
 
+func TestALoneNodeAcknowledgesNothingThatItsBucketRefuses(t *testing.T) {
+	t.Parallel()
+	c, _, doors := onBucket(t, 1)
+	c.StartAll()
+	names := []string{"first", "second"}
+	publishSmall(c, 1, names...)
+	tokens, err := c.Operator.Tokens(t.Context(), trust.RoleAP, names)
+	require.NoError(t, err)
+	doors[0].Hook(func(r *http.Request) int {
+		if r.Method == http.MethodPut {
+			return http.StatusForbidden
+		}
+		return 0
+	})
+	err = c.Operator.WithdrawEach(t.Context(), names, func(name string, _ originapi.Title) { t.Errorf("%s is acknowledged", name) })
+	require.ErrorContains(t, err, "second: the change is in force, and not yet safe")
+	requireStates(t, c, map[string]originapi.State{"first": originapi.Withdrawn, "second": originapi.Withdrawn})
+
+	enrolling, cancel := context.WithTimeout(t.Context(), time.Second)
+	defer cancel()
+	_, err = c.Operator.Enrol(enrolling, c.Authority.Bundle.Public(), tokens[0])
+	require.ErrorContains(t, err, "no note of the enrolment")
+
+	doors[0].Hook(func(*http.Request) int { return 0 })
+	withdraw(t, c, names...)
+	_, err = c.Operator.Enrol(t.Context(), c.Authority.Bundle.Public(), tokens[1])
+	require.NoError(t, err)
+}
+
 func TestALoneNodeStopsOnceASiteShowsItTheChangeThatItsBucketRefused(t *testing.T) {
 	t.Parallel()
 	var cluster *origintest.Cluster
 	var site *withhold.Holder
 	require.True(t, startsOnAnOlderCopy(t, func(c *origintest.Cluster, door *blobtest.Door) {
 		door.Hook(func(*http.Request) int { return http.StatusForbidden })
-		withdraw(t, c, "film")
+		_, err := c.Operator.Withdraw(t.Context(), "film")
+		require.True(t, originapi.IsNotYetSafe(err), "%v", err)
 		cluster, site = c, withhold.Open(withhold.Config{Bundle: c.Authority.Bundle})
 		require.NoError(t, site.CatchUp(t.Context(), c.Operator))
 	}))

@@ -24,12 +24,13 @@ func (n *Node) keySteps(*http.Request) ([]trust.Signed, error) {
 
 // credentialIssuer issues, renews and revokes tokens and credentials.
 type credentialIssuer struct {
-	catalogue  *catalogue.Catalogue
-	config     *Config
-	credential *trust.Credential
-	gates      *gates
-	list       *ownList
-	withheld   *Withheld
+	bucketGuard *bucketGuard
+	catalogue   *catalogue.Catalogue
+	config      *Config
+	credential  *trust.Credential
+	gates       *gates
+	list        *ownList
+	withheld    *Withheld
 }
 
 func (c *credentialIssuer) renew(r *http.Request, certificate []byte) ([]byte, error) {
@@ -118,6 +119,10 @@ func (c *credentialIssuer) enrol(r *http.Request, enrolment originapi.Enrolment)
 	})
 	if err != nil {
 		return nil, err
+	}
+	err = c.bucketGuard.noteBeforeAnswer(r.Context())
+	if err != nil {
+		return nil, wire.Errorf(http.StatusServiceUnavailable, "the bucket has no note of the enrolment yet: %v", err)
 	}
 	return certificate, c.list.saveBeforeAnswer(r.Context())
 }

@@ -4,7 +4,6 @@ package origin_test
 
 import (
 	"log/slog"
-	"net/http"
 	"os"
 	"path/filepath"
 	"testing"
@@ -15,7 +14,6 @@ import (
 	"velmora.example/roadside.git/internal/api/originapi"
 	"velmora.example/roadside.git/internal/base/known"
 	"velmora.example/roadside.git/internal/keep/backup"
-	"velmora.example/roadside.git/internal/keep/blob/blobtest"
 	"velmora.example/roadside.git/internal/keep/origin"
 	"velmora.example/roadside.git/internal/keep/origin/origintest"
 )
@@ -83,16 +81,6 @@ func TestKnownIssueANodeThatStopsBesideAStoppingOneMakesNoPair(t *testing.T) {
 		ready = c.Ready(0) == nil
 	}
 	known.Bug(t, ready, "two sound nodes are up, and have no majority")
-}
-
-func TestKnownIssueALoneNodeForgetsAChangeThatItsBucketRefused(t *testing.T) {
-	t.Parallel()
-	starts := startsOnAnOlderCopy(t, func(c *origintest.Cluster, door *blobtest.Door) {
-		door.Hook(func(*http.Request) int { return http.StatusForbidden })
-		_, err := c.Operator.Withdraw(t.Context(), "film")
-		require.NoError(t, err)
-	})
-	known.Bug(t, !starts, "the node serves a title that was withdrawn")
 }
 
 // The two are then just like a majority that starts after a power cut, with the third node dead.

@@ -114,7 +114,10 @@ func TestOnlyAChangeThatALeaseContradictsWaits(t *testing.T) {
 		return err
 	})
 	l.requireOutwaits(held, l.withdraw("b"))
-	l.requireOutwaits(held, func(c *originapi.Client) error { _, err := c.Purge(ctx, "b"); return err })
+	l.requireOutwaits(held, func(c *originapi.Client) error { // The purge's own answer tells of the wait.
+		entry, _ := l.Operator.Title(ctx, "b")
+		return c.Command(ctx, originapi.PathPurge, originapi.PurgeRequest{Change: originapi.Change{Name: "b", Changes: entry.Changes}}, nil)
+	})
 	l.requireOutwaits(held, l.publish("c", 1, originapi.Licence{From: new(time.Now().Add(time.Hour))}))
 	l.requireOutwaits(held, l.publish("d", 1, originapi.Licence{Until: new(time.Now().Add(time.Minute))}))
 	l.requireOutwaits(held, func(c *originapi.Client) error {

@@ -102,7 +102,7 @@ func (s *service) addReaders(n *Node, etcd *clientv3.Client) {
 func (s *service) addWriters(n *Node) {
 	c, config, hooks := s.catalogue, &n.config, &s.host.Hooks
 	s.commands = &commandRunner{catalogue: c, list: n.list, witness: n.witness, blobStore: s.blobStore, bucketGuard: s.bucketGuard, syncer: s.syncer}
-	s.issuer = &credentialIssuer{catalogue: c, config: config, credential: n.credential, gates: &n.gates, list: n.list, withheld: s.withheld}
+	s.issuer = &credentialIssuer{bucketGuard: s.bucketGuard, catalogue: c, config: config, credential: n.credential, gates: &n.gates, list: n.list, withheld: s.withheld}
 	s.remover = &remover{catalogue: c, config: config, hooks: hooks, titles: n.titles, commands: s.commands}
 	s.examiner = &examiner{catalogue: c, config: config, group: n.group, outlines: n.outlines, titles: n.titles}
 	s.publisher = &publisher{

@@ -30,7 +30,7 @@ func (m *remover) withdraw(r *http.Request, change originapi.Change) (originapi.
 
 // purgeEverywhere is in force at once, and is answered once the access points that are up have it too.
 func (m *remover) purgeEverywhere(w http.ResponseWriter, r *http.Request) error {
-	return acknowledging(m.commands, smallBytes, func(r *http.Request, change originapi.PurgeRequest) (json.RawMessage, error) {
+	return acknowledging(m.commands, ofTitle[originapi.PurgeRequest](smallBytes), func(r *http.Request, change originapi.PurgeRequest) (json.RawMessage, error) {
 		answer, err := m.commands.Once(r, change, catalogue.Order{}, func(ctx context.Context) (any, error) { return m.purge(r.WithContext(ctx), change) })
 		if err != nil || prefersAsync(r) {
 			return answer, err

@@ -8,6 +8,7 @@ import (
 	"velmora.example/roadside.git/internal/api/routes"
 	"velmora.example/roadside.git/internal/api/trust"
 	"velmora.example/roadside.git/internal/api/wire"
+	"velmora.example/roadside.git/internal/media/title"
 )
 
 // routeStaff serves the rows of package routes that any node answers once it has caught up.
@@ -18,21 +19,21 @@ func (s *router) routeStaff() {
 		routes.Title:    s.browser.serveTitle,
 		routes.Manifest: s.browser.serveManifest,
 		routes.Card:     s.browser.serveCard,
-		routes.Missing:  question(s.commands, listBytes, s.publisher.serveMissing),
+		routes.Missing:  question(s.commands, closingNothing[[]title.Hash](listBytes), s.publisher.serveMissing),
 		routes.Upload:   s.publisher.serveUpload,
-		routes.Claim:    question(s.commands, smallBytes, s.publisher.claim),
+		routes.Claim:    question(s.commands, ofTitle[originapi.Claim](smallBytes), s.publisher.claim),
 		routes.Unclaim:  wire.Endpoint(wire.JSON, smallBytes, s.publisher.unclaim),
-		routes.Commit:   command(s.commands, commitBytes, s.publisher.commit),
-		routes.Withdraw: command(s.commands, smallBytes, s.remover.withdraw),
-		routes.LetBack:  command(s.commands, smallBytes, s.publisher.letBack),
+		routes.Commit:   command(s.commands, ofTitle[originapi.Commit](commitBytes), s.publisher.commit),
+		routes.Withdraw: command(s.commands, ofTitle[originapi.Change](smallBytes), s.remover.withdraw),
+		routes.LetBack:  command(s.commands, ofTitle[originapi.Change](smallBytes), s.publisher.letBack),
 		routes.Lease:    wire.Query(wire.JSON, s.lessor.state),
-		routes.SetLease: command(s.commands, smallBytes, s.lessor.setTerm),
+		routes.SetLease: command(s.commands, leaseKind, s.lessor.setTerm),
 		routes.Purge:    wire.Handler(s.remover.purgeEverywhere),
 		routes.Sweep:    wire.NoBody(s.remover.serveSweep),
-		routes.Tokens: command(s.commands, listBytes, func(r *http.Request, t originapi.TokenRequest) ([]trust.Token, error) {
+		routes.Tokens: command(s.commands, tokensKind, func(r *http.Request, t originapi.TokenRequest) ([]trust.Token, error) {
 			return s.issuer.IssueTokens(r.Context(), t)
 		}),
-		routes.Revoke: command(s.commands, smallBytes, func(r *http.Request, subject originapi.Subject) (originapi.Revoked, error) {
+		routes.Revoke: command(s.commands, revokeKind, func(r *http.Request, subject originapi.Subject) (originapi.Revoked, error) {
 			return s.catalogue.Credentials.RevokeOne(r.Context(), s.config.Authority, subject)
 		}),
 		routes.OpenAPI: wire.Query(wire.JSON, func(*http.Request) (any, error) { return openapi.Description() }),
@@ -43,10 +44,10 @@ func (s *router) routeStaff() {
 		}),
 		routes.Unconfirmed: wire.Query(wire.JSON, s.remover.unconfirmed),
 		routes.Awaited:     wire.Query(wire.JSON, func(*http.Request) (originapi.Awaited, error) { return s.withheld.Awaited(), nil }),
-		routes.Reopen:      command(s.commands, smallBytes, s.withheld.reopen),
+		routes.Reopen:      command(s.commands, closingNothing[struct{}](smallBytes), s.withheld.reopen),
 		routes.Audit:       wire.Query(wire.JSON, s.audit.actions),
 		routes.Backup:      wire.Query(wire.CBOR, s.backups.backUp),
-		routes.NoteBackup:  question(s.commands, smallBytes, backupAge{s.catalogue.Backups, s.clock.Now}.note),
+		routes.NoteBackup:  question(s.commands, closingNothing[originapi.WholeBackup](smallBytes), backupAge{s.catalogue.Backups, s.clock.Now}.note),
 		routes.Download:    s.objects.serveDownload,
 		routes.Lost:        wire.Query(wire.JSON, s.health.serveLost),
 	} {

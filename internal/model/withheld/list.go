@@ -82,6 +82,8 @@ type Change struct {
 	Parts []*Part
 	// Whole is set if they replace the list, and EndsViews if they have a new purge or revocation.
 	Whole, EndsViews bool
+	// To is the list's Version after it.
+	To Version
 
 	// Of the Parts, the first are chained, and the last are rivals.
 	chained, rivals int
@@ -110,7 +112,10 @@ func (l *List) Consider(parts []*Part, keys Keys) (c Change, err error) {
 			parts = parts[len(c.Parts):]
 		}
 	}
-	c.chained = len(c.Parts)
+	c.To, c.chained = has, len(c.Parts)
+	if c.chained > 0 {
+		c.To = c.Parts[c.chained-1].To
+	}
 	for _, p := range parts {
 		if p.Signed == nil || l.Latest().Less(p.To) || l.hasNews(p, func(Entry) bool { return true }) {
 			c.Parts = append(c.Parts, p)

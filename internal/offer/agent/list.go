@@ -92,16 +92,22 @@ func (l *listLine) hear(news *fleetapi.News) (err error) {
 
 // listSaid is what one stream's beats have said of the list.
 type listSaid struct {
-	has, wants *withheld.Version
-	repeat     time.Duration
-	repeatAt   time.Time
+	saved, wants *withheld.Version
+	isRefused    bool
+	repeat       time.Duration
+	repeatAt     time.Time
 }
 
 // tell adds to a beat what the node has yet to hear.
 func (l *listLine) tell(beat *fleetapi.Beat, said *listSaid) {
 	has, wants := l.versions()
-	if said.has == nil || *said.has != has {
-		beat.List, beat.ListEpoch, said.has = &has, has.Epoch, &has
+	saved, isRefused := has, false
+	if l.own != nil {
+		saved, isRefused, _ = l.own.Saved()
+	}
+	if said.saved == nil || *said.saved != saved || said.isRefused != isRefused {
+		beat.List, beat.ListEpoch, beat.ListRefused = &saved, saved.Epoch, isRefused
+		said.saved, said.isRefused = &saved, isRefused
 	}
 	isWanted := wants != has || l.own != nil && l.own.Behind(*l.theirs.Load())
 	switch {
@@ -128,16 +134,22 @@ func (l *listLine) handBack(ctx context.Context, origin withhold.Server) error {
 	return l.own.HandBack(ctx, origin, *l.theirs.Load())
 }
 
-// followList has each change confirmed at once, since a purge waits for that, until ctx ends.
+// followList has each change confirmed as soon as it is saved, since a purge waits for that, until ctx ends.
 func (a *Agent) followList(ctx context.Context) {
-	for changed := a.list.own.Changed(); ; {
+	var told withheld.Version
+	for wasRefused := false; ctx.Err() == nil; {
+		changed := a.list.own.Changed()
+		saved, isRefused, written := a.list.own.Saved()
+		if saved != told || isRefused != wasRefused {
+			told, wasRefused = saved, isRefused
+			a.Changed()
+		}
 		select {
 		case <-ctx.Done():
-			return
+		case <-written:
 		case <-changed:
+			a.Changed()
 		}
-		changed = a.list.own.Changed()
-		a.Changed()
 	}
 }
 

@@ -220,7 +220,7 @@ func (a *Agent) speak(ctx context.Context, stream *fleetapi.Stream) error {
 			return err
 		}
 		beat := a.beat()
-		if said.has == nil {
+		if said.saved == nil {
 			beat.Version, beat.Protocol = version.Current(), version.Protocol
 		}
 		inForce := a.config.Settings.InForce()

@@ -1,6 +1,7 @@
 package fleet
 
 import (
+	"cmp"
 	"context"
 	"net/http"
 	"time"
@@ -9,10 +10,11 @@ import (
 	"velmora.example/roadside.git/internal/api/trust"
 	"velmora.example/roadside.git/internal/api/wire"
 	"velmora.example/roadside.git/internal/base/pause"
+	"velmora.example/roadside.git/internal/keep/origin"
 	"velmora.example/roadside.git/internal/model/withheld"
 )
 
-// A purge is acknowledged once the access points that are up have it in force. Each reports its version of the list of what
+// A purge is acknowledged once the access points that are up have it in force, and on their disks. Each reports its version of the list of what
 // is withheld, and the leader, who knows which are up, is asked until none of those is behind.
 
 const (
@@ -29,18 +31,38 @@ type unconfirmed struct {
 	MayFollow bool
 }
 
-// addListed passes on an access point's version at each change, and with each load, so that a new leader learns it too.
-func (box *telemetry) addListed(s *stream, beat *fleetapi.Beat, isLoadDue bool) {
-	if beat.List != nil {
-		s.list = beat.List
+// listedLine is what a stream's beats have said of the saved list.
+type listedLine struct {
+	// known is nil for an access point that can save none.
+	known *withheld.Version
+	// claimed is a version that has yet to be found in the node's own history. One from before a rollback confirms nothing.
+	claimed *withheld.Version
+}
+
+// hear reports whether known has changed.
+func (l *listedLine) hear(list *origin.Withheld, beat *fleetapi.Beat) (isNews bool) {
+	switch isNews = beat.List != nil; {
+	case beat.ListRefused:
+		l.known, l.claimed = nil, nil
+	case isNews:
+		l.known, l.claimed = cmp.Or(l.known, new(withheld.Version)), new(*beat.List)
+		l.claimed.Epoch = beat.ListEpoch
 	}
-	if beat.List == nil && !isLoadDue {
+	if l.claimed != nil && list.Covers(*l.claimed) {
+		l.known, l.claimed, isNews = l.claimed, nil, true
+	}
+	return isNews
+}
+
+// addListed passes on an access point's version at each change, and with each load, so that a new leader learns it too.
+func (box *telemetry) addListed(s *stream, list *origin.Withheld, beat *fleetapi.Beat, isLoadDue bool) {
+	if !s.list.hear(list, beat) && !isLoadDue {
 		return
 	}
 	if box.Listed == nil {
 		box.Listed = map[int32]*withheld.Version{}
 	}
-	box.Listed[s.ap] = s.list
+	box.Listed[s.ap] = s.list.known
 }
 
 // unconfirmed leaves out those that hold nothing for viewers: the new, the revoked, and the retired that are off.
@@ -51,7 +73,7 @@ func (t *term) unconfirmed(version withheld.Version) (found unconfirmed) {
 	for i := range t.roster.members {
 		ap, name := int32(i), t.roster.members[i].Name
 		has, isHeard := t.listed[ap]
-		if has != nil && has.Cluster == version.Cluster && !has.Less(version) {
+		if has != nil && has.Compare(version, nil).IsCovered() {
 			continue
 		}
 		member := t.leader.Member(ap)
@@ -61,8 +83,8 @@ func (t *term) unconfirmed(version withheld.Version) (found unconfirmed) {
 			continue
 		}
 		found.Names = append(found.Names, name)
-		keepsNoList := isHeard && has == nil // It is of aa21c153.
-		found.MayFollow = found.MayFollow || !keepsNoList && health != fleetapi.HealthDown && health != fleetapi.HealthAway
+		savesNothing := isHeard && has == nil
+		found.MayFollow = found.MayFollow || !savesNothing && health != fleetapi.HealthDown && health != fleetapi.HealthAway
 	}
 	return found
 }
@@ -75,28 +97,21 @@ func (n *node) serveUnconfirmed(_ *http.Request, version withheld.Version) (unco
 	return t.unconfirmed(version), nil
 }
 
-// awaitSites is origin.Host.AwaitSites. If no leader answers, no access point is known to have confirmed.
+// awaitSites is origin.Host.AwaitSites. It fails if no leader has answered.
 func (n *node) awaitSites(ctx context.Context, version withheld.Version) ([]string, error) {
-	members := n.mirror.records().roster.members
-	if len(members) == 0 {
+	if len(n.mirror.records().roster.members) == 0 {
 		return nil, nil
-	}
-	var names []string
-	for _, m := range members {
-		if m.Address != "" && !m.Retired {
-			names = append(names, m.Name)
-		}
 	}
 	waiting, cancel := context.WithTimeout(ctx, confirmWait)
 	defer cancel()
-	for {
+	var names []string
+	for doubt := error(errNoLeader); ; wire.Progress(ctx) {
 		found, err := n.askUnconfirmed(waiting, version)
 		if err == nil {
-			names = found.Names
+			names, doubt = found.Names, nil
 		}
-		isLeaderOfLastRelease := wire.Status(err) == http.StatusNotFound
-		if err == nil && !found.MayFollow || isLeaderOfLastRelease || !pause.For(waiting, confirmPoll) {
-			return names, ctx.Err()
+		if err == nil && !found.MayFollow || !pause.For(waiting, confirmPoll) {
+			return names, cmp.Or(ctx.Err(), doubt)
 		}
 	}
 }

@@ -3,8 +3,11 @@ package fleet_test
 import (
 	"bytes"
 	"encoding/json"
+	"errors"
 	"io"
 	"net/http"
+	"os"
+	"path/filepath"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -16,6 +19,7 @@ import (
 	"velmora.example/roadside.git/internal/api/fleetapi"
 	"velmora.example/roadside.git/internal/api/originapi"
 	"velmora.example/roadside.git/internal/api/wire"
+	"velmora.example/roadside.git/internal/api/withhold"
 	"velmora.example/roadside.git/internal/base/pause"
 	"velmora.example/roadside.git/internal/base/version"
 	"velmora.example/roadside.git/internal/keep/origin/origintest"
@@ -111,6 +115,82 @@ func TestAPurgeNamesTheSitesThatAreDownOrKeepNoList(t *testing.T) {
 	names, err := r.Operator.Unconfirmed(t.Context())
 	require.NoError(t, err)
 	require.Equal(t, []string{"dark", "of the last release"}, names)
+}
+
+// A site that the leader has yet to give up keeps the answer back for as long as a client waits for a silent node.
+func TestTheWaitForASiteThatIsOffOutlastsNoClientsPatience(t *testing.T) {
+	origintest.InVirtualTime(t, func(t *testing.T) {
+		r := newOrigin(t, 1, fleet.Config{})
+		require.NoError(t, r.client.Register(t.Context(), []fleetapi.Site{{Name: "slow"}}))
+		r.claim("slow", func() fleetapi.Beat { return fleetapi.Beat{List: new(withheld.Version)} })
+		r.revoke("tablet", "lost")
+		far := originapi.New(r.Addresses, r.Credential("operator", "ana"), originapi.Options{})
+		defer far.Close()
+		next := far.HTTP.Transport
+		far.HTTP.Transport = roundTripper(func(request *http.Request) (*http.Response, error) {
+			time.Sleep(20 * time.Millisecond)
+			return next.RoundTrip(request)
+		})
+		names, err := far.Unconfirmed(t.Context())
+		require.NoError(t, err)
+		require.Equal(t, []string{"slow"}, names)
+	})
+}
+
+// claim keeps a site's stream up, with beats of the test's own.
+func (r *rig) claim(site string, beat func() fleetapi.Beat) {
+	client := r.Client(r.credential(site))
+	stream, err := fleetapi.OpenStream(r.t.Context(), client.HTTP, client.URLs[0]+fleetapi.PathStream+"?address=:1", origintest.Patience, func() {})
+	require.NoError(r.t, err)
+	r.t.Cleanup(stream.Close)
+	go func() {
+		for running := true; running; running = pause.For(r.t.Context(), time.Second) {
+			next := beat()
+			next.Protocol = version.Protocol
+			if stream.Send(&next) != nil || stream.Receive(1<<20, new(fleetapi.News)) != nil {
+				return
+			}
+		}
+	}()
+	r.await(func(s *fleetapi.Status) bool { return s.Fleet.Up == 1 })
+}
+
+func TestAVersionThatTheOriginNeverHadConfirmsNothing(t *testing.T) {
+	origintest.InVirtualTime(t, func(t *testing.T) {
+		r := newOrigin(t, 1, fleet.Config{})
+		require.NoError(t, r.client.Register(t.Context(), []fleetapi.Site{{Name: "ahead"}}))
+		parts, err := r.Operator.Withheld(t.Context(), withheld.Version{})
+		require.NoError(t, err)
+		_, lost := r.subjectsIn(parts)
+		lost.Revision += 1000
+		r.claim("ahead", func() fleetapi.Beat { return fleetapi.Beat{List: &lost} })
+		require.Equal(t, "1", r.purgeAt(0, "film"))
+	})
+}
+
+func TestASiteConfirmsOnlyWhatItsDiskHas(t *testing.T) {
+	origintest.InVirtualTime(t, func(t *testing.T) {
+		r := newOrigin(t, 1, fleet.Config{})
+		require.NoError(t, r.client.Register(t.Context(), []fleetapi.Site{{Name: "worn"}}))
+		r.enrol("worn")
+		r.await(func(s *fleetapi.Status) bool { return s.Fleet.Up == 1 })
+		require.Equal(t, "0", r.purgeAt(0, "first"))
+
+		file := filepath.Join(r.sites[0].config.Dir, withhold.FileName)
+		require.NoError(t, errors.Join(os.Remove(file), os.MkdirAll(filepath.Join(file, "in the way"), 0o700)))
+		began := time.Now()
+		require.Equal(t, "1", r.purgeAt(0, "second"))
+		require.Less(t, time.Since(began), 10*time.Second, "a disk that has failed is not waited for")
+
+		require.NoError(t, os.RemoveAll(file))
+		r.Await(func() error {
+			names, err := r.Operator.Unconfirmed(t.Context())
+			if len(names) > 0 {
+				return errors.New("it has not confirmed")
+			}
+			return err
+		})
+	})
 }
 
 func TestAStreamCarriesOnlyWhatIsNewInTheList(t *testing.T) {

@@ -19,7 +19,6 @@ import (
 	"velmora.example/roadside.git/internal/model/demand"
 	"velmora.example/roadside.git/internal/model/duty"
 	"velmora.example/roadside.git/internal/model/placement"
-	"velmora.example/roadside.git/internal/model/withheld"
 )
 
 const (
@@ -55,8 +54,7 @@ type stream struct {
 	loadDue  float64
 	toldFill float32
 	version  string
-	// list is the version of what is withheld that is in force there. It stays nil for one of aa21c153.
-	list     *withheld.Version
+	list     listedLine
 	checkIns streamCheckIns
 	// The writer's memory of what it has sent.
 	sentSeq      duty.Seq

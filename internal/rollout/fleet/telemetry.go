@@ -59,7 +59,7 @@ type telemetry struct {
 	Strangers []string `cbor:",omitempty"`
 	// Foreigners names those that were turned away as another cluster's.
 	Foreigners []string `cbor:",omitempty"`
-	// Listed has versions of the list of what is withheld, and nil for an access point that keeps none.
+	// Listed has versions of the list of what is withheld, and nil for an access point that can save none.
 	Listed map[int32]*withheld.Version `cbor:",omitempty"`
 }
 
@@ -101,7 +101,7 @@ func (o *hub) hear(s *stream, beat *fleetapi.Beat) {
 	o.desk.Report(at, s.ap, saneReport(beat.Report))
 	o.desk.CallsFrom(s.ap, s.host)
 	s.version = cmp.Or(s.version, experience.Name(beat.Version))
-	box.addListed(s, beat, at >= s.loadDue)
+	box.addListed(s, o.node.host.Withheld(), beat, at >= s.loadDue)
 	box.addLoad(s, beat, at)
 	if members[s.ap].Address != s.address {
 		if box.Addresses == nil {

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
+	"iter"
+	"maps"
 	"slices"
 	"strings"
 
@@ -89,6 +91,8 @@ type table[T any] struct {
 	index func(name string, value T, present bool)
 	// lost, if set, is called when a row is deleted.
 	lost func()
+	// recent is nil unless after is to be quick.
+	recent *recentWrites
 }
 
 func newTable[T any](kind string, index func(string, T, bool)) *table[T] {
@@ -115,6 +119,7 @@ func (t *table[T]) apply(key string, value []byte, revision int64, deleted bool)
 	if err := decodeValue(key, value, &next.value); err != nil {
 		return err
 	}
+	t.recent.add(name, revision)
 	if t.rows[name] = next; t.index != nil {
 		t.index(name, next.value, true)
 	}
@@ -122,13 +127,18 @@ func (t *table[T]) apply(key string, value []byte, revision int64, deleted bool)
 }
 
 // after gives the rows that have changed after a revision.
-func (t *table[T]) after(revision int64) (rows []row[T]) {
-	for _, r := range t.rows {
-		if r.revision > revision {
-			rows = append(rows, r)
+func (t *table[T]) after(revision int64) iter.Seq2[string, row[T]] {
+	return func(yield func(string, row[T]) bool) {
+		writes, hasAll := t.recent.after(revision)
+		if !hasAll {
+			maps.All(t.rows)(func(name string, r row[T]) bool { return r.revision <= revision || yield(name, r) })
+		}
+		for _, w := range writes {
+			if r := t.rows[w.name]; r.revision == w.revision && !yield(w.name, r) {
+				return
+			}
 		}
 	}
-	return rows
 }
 
 func (t *table[T]) put(name string, value T) clientv3.Op {

@@ -47,6 +47,9 @@ func newWithheld(m *mirror, log *AuditLog, credentials *Credentials, library *Li
 		merging: make(chan struct{}, 1), merged: map[withheld.Key]withheld.Stamp{},
 		IsRetired: func(string) bool { return false },
 	}
+	for _, recent := range []**recentWrites{&credentials.ended.recent, &library.purges.recent, &library.titles.recent, &library.carried.recent} {
+		*recent = new(recentWrites)
+	}
 	m.takers = append(m.takers, w.notice)
 	return w
 }
@@ -87,8 +90,8 @@ func (w *Withheld) After(authority *trust.Authority, after int64) (to withheld.V
 		e.Revision = revision
 		entries = append(entries, e)
 	}
-	for subject, row := range w.credentials.ended.rows {
-		if row.revision > after && (after > 0 || !w.credentials.spent(authority, subject)) {
+	for subject, row := range w.credentials.ended.after(after) {
+		if after > 0 || !w.credentials.spent(authority, subject) {
 			add(w.credentials.credentialEntry(subject), row.revision)
 		}
 	}
