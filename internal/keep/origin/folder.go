@@ -30,7 +30,8 @@ type folder struct {
 func (n *Node) openWitness(ctx context.Context) (*outside.Witness, error) {
 	c, f := &n.config, &folder{node: n}
 	config := outside.Config{
-		Etcd: *c.Etcd, Group: n.group, Path: c.witnessPath(), Folder: f, Bucket: c.S3 != nil, Log: c.Log,
+		Etcd: *c.Etcd, Group: n.group, Path: c.witnessPath(), Folder: f, Bucket: c.S3 != nil,
+		TrustDisk: c.TrustDisk, TrustWord: c.TrustWord, Log: c.Log,
 	}
 	restored, err := readStaged(c.Dir, c.Authority.Bundle)
 	if err != nil {

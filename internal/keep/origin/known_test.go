@@ -83,26 +83,6 @@ func TestKnownIssueANodeThatStopsBesideAStoppingOneMakesNoPair(t *testing.T) {
 	known.Bug(t, ready, "two sound nodes are up, and have no majority")
 }
 
-// The two are then just like a majority that starts after a power cut, with the third node dead.
-func TestKnownIssueAnOutsideEtcdGoesBackWithANodesFolder(t *testing.T) {
-	t.Parallel()
-	c := origintest.Outside.Start(t, 3, nil)
-	publish(c, "film", 1)
-	awaitBeat(t, *c.Configs[0].Etcd)
-	c.Stop(0, 1, 2)
-	olderFolder, olderEtcd := copyOf(t, c, 1), c.CopyEtcd()
-	c.Start(0, 1)
-	withdrawFilm(t, c)
-	c.Stop(0, 1)
-	c.MoveEtcd(olderEtcd)
-	c.Configs[1].Dir = olderFolder
-	c.Start(1, 2)
-	entry, err := c.Operator.Title(t.Context(), "film")
-	known.Bug(t, err != nil || entry.State == originapi.Withdrawn, "a film that was withdrawn is %s", entry.State)
-	c.Start(0)
-	awaitProblem(c, 1, lostAWithdrawal...)
-}
-
 func TestKnownIssueAManifestOnAnAbsentNodeHoldsUpTheCatalogue(t *testing.T) {
 	t.Parallel()
 	c := origintest.New(t, 3)

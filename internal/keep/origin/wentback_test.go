@@ -52,15 +52,14 @@ func TestOthersWritesDoNotHideThatEtcdWentBack(t *testing.T) {
 	t.Parallel()
 	c := origintest.Outside.New(t, 3)
 	config := *c.Configs[0].Etcd
-	beatTwice := func(nodes ...int) {
-		c.Start(nodes...)
-		awaitBeat(t, config)
-		awaitBeat(t, config)
-		c.Stop(nodes...)
-	}
-	beatTwice(0, 1, 2)
+	c.StartAll()
+	awaitBeat(t, config)
+	c.Stop(0, 1, 2)
 	older := c.CopyEtcd()
-	beatTwice(0, 2)
+	startTrusted(c, 0, 2)
+	awaitBeat(t, config)
+	awaitBeat(t, config)
+	c.Stop(0, 2)
 
 	c.MoveEtcd(older)
 	client, err := clientv3.New(config)
@@ -75,6 +74,52 @@ func TestOthersWritesDoNotHideThatEtcdWentBack(t *testing.T) {
 	awaitProblem(c, 1, "as origin1 has seen")
 }
 
+func TestAnEtcdThatWentBackWithANodesFolderIsNotServedWhileANodeIsAway(t *testing.T) {
+	t.Parallel()
+	c := origintest.Outside.Start(t, 3, nil)
+	publish(c, "film", 1)
+	awaitBeat(t, *c.Configs[0].Etcd)
+	c.Stop(0, 1, 2)
+	olderFolder, olderEtcd := copyOf(t, c, 1), c.CopyEtcd()
+	startTrusted(c, 0, 1)
+	withdrawFilm(t, c)
+	c.Stop(0, 1)
+	c.MoveEtcd(olderEtcd)
+	c.Configs[1].Dir = olderFolder
+	c.Start(1, 2)
+	requireWaits(t, c, 1, 2)
+	awaitProblem(c, 2, "--trust-disk")
+	c.Start(0)
+	awaitProblem(c, 1, lostAWithdrawal...)
+}
+
+// startTrusted gives some nodes --trust-disk for one start.
+func startTrusted(c *origintest.Cluster, nodes ...int) {
+	for _, node := range nodes {
+		c.Configs[node].TrustDisk = true
+		c.Start(node)
+		c.Configs[node].TrustDisk = false
+	}
+}
+
+func TestTwoOfThreeOnAnOutsideEtcdOutlastRestartsOneAtATime(t *testing.T) {
+	t.Parallel()
+	c := origintest.Outside.Start(t, 3, nil)
+	c.Stop(2)
+	for seed, restart := range []func(){func() { c.Stop(0); c.Start(0) }, func() { c.CopyEtcd() }, func() { c.Stop(1); c.Start(1) }} {
+		restart()
+		c.AwaitReady(0, 1)
+		publish(c, "film", uint64(seed))
+	}
+	c.Stop(0, 1)
+	startTrusted(c, 0, 1)
+	c.AwaitReady(0, 1)
+	publish(c, "film", 3)
+	c.Stop(0, 1)
+	startTrusted(c, 0, 1)
+	awaitProblem(c, 0, "--trust-disk is ignored")
+}
+
 // A node learns in two ways that the first has seen a withdrawal which etcd lacks, and names whichever came first.
 var lostAWithdrawal = []string{"as origin1 has seen", "its cluster has been rolled back"}
 
@@ -86,12 +131,12 @@ func TestANodeThatRanOnlyForAMomentKnowsAnEtcdThatWentBackAndOn(t *testing.T) {
 	awaitBeat(t, *c.Configs[0].Etcd)
 	c.Stop(0, 1, 2)
 	olderFolder, olderEtcd := copyOf(t, c, 1), c.CopyEtcd()
-	c.Start(0, 1)
+	startTrusted(c, 0, 1)
 	withdrawFilm(t, c)
 	c.Stop(0, 1)
 	c.MoveEtcd(olderEtcd)
 	c.Configs[1].Dir = olderFolder
-	c.Start(1, 2)
+	startTrusted(c, 1, 2)
 	for seed := range uint64(5) {
 		publish(c, fmt.Sprint("later ", seed), 2+seed)
 	}
@@ -108,14 +153,14 @@ func TestANodeThatKnowsThatEtcdWentBackStopsThoseThatServeIt(t *testing.T) {
 	awaitBeat(t, config)
 	c.Stop(0, 1, 2)
 	olderFolder, olderEtcd := copyOf(t, c, 1), c.CopyEtcd()
-	c.Start(0, 1)
+	startTrusted(c, 0, 1)
 	c.AwaitReady(0, 1)
 	awaitBeat(t, config)
 	awaitBeat(t, config) // It has noted the first by now.
 	c.Stop(0, 1)
 	c.MoveEtcd(olderEtcd)
 	c.Configs[1].Dir = olderFolder
-	c.Start(1, 2)
+	startTrusted(c, 1, 2)
 	c.AwaitReady(1, 2)
 	c.Start(0)
 	awaitProblem(c, 1, "as origin1 has seen")

@@ -186,7 +186,7 @@ func (m *Member) step(ctx context.Context, serve func(context.Context, *clientv3
 		}
 		problem := next.Reason.String()
 		if m.self.trustIgnored && next.Reason.Cause == admit.Unchecked {
-			problem += "; " + trustSpent
+			problem += "; " + admit.TrustIgnored
 		}
 		m.self.setProblem(problem)
 	case admit.Pledge:

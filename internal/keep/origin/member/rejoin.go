@@ -49,7 +49,7 @@ func (m *Member) rejoin(ctx context.Context, how admit.Verdict, serve func(conte
 	err = m.self.beginRun(admit.Links{}, func(s *state) {
 		*s = state{
 			Name: s.Name, Nodes: s.Nodes, Phase: admit.Rejoining, Founding: how.Founding, Mark: s.Mark, Seen: s.Seen,
-			TrustSpent: s.TrustSpent, TrustWords: s.TrustWords,
+			UsedTrust: s.UsedTrust,
 		}
 	})
 	if err != nil {

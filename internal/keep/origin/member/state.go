@@ -41,10 +41,7 @@ type state struct {
 	Checksum checksum `json:"checksum"`
 	// Starts counts the starts of etcd since it last reached a majority.
 	Starts int `json:"starts"`
-	// TrustSpent means that the node has had a majority with TrustDisk, and has not started without it since.
-	// TrustWords has each TrustWord of those starts.
-	TrustSpent bool     `json:"trust_spent,omitempty"`
-	TrustWords []string `json:"trust_words,omitempty"`
+	admit.UsedTrust
 }
 
 // url gives the node's own among Nodes. A state that was lost has none until Open has filled it in.

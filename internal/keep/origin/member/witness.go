@@ -118,7 +118,7 @@ func (m *Member) recordProgress(live *running) {
 		}
 		s.Mark++
 		s.Starts = 0
-		m.self.spendTrust(s)
+		s.Spend(m.self.trustDisk, m.self.trustWord)
 		s.Applied = live.server.Server.AppliedIndex()
 		s.Checksum = live.ledger.checksum()
 	})

@@ -102,6 +102,7 @@ func (s *session) check(ctx context.Context) (reading, error) {
 	s.refusal.Store(nil)
 	if s.verified.Load() == now.connections && s.isVerified() {
 		s.marks.raise(now.progress)
+		s.hasCaughtUp.Store(true)
 	}
 	if len(s.config.Group.All) == 1 {
 		err = s.rivals.judge(now, seen.folderName(), s.run)

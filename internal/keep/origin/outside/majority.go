@@ -8,13 +8,17 @@ import (
 	"slices"
 	"strings"
 	"time"
+
+	"velmora.example/roadside.git/internal/keep/origin/member/admit"
+	"velmora.example/roadside.git/internal/keep/origin/peer"
 )
 
 // With the embedded etcd, "etcd answers" means that a majority of the nodes is there, and agrees on the history.
 // These rules make it mean the same here:
 //
 //  1. A write returns only once a majority has synced it in their marks (awaitNoted).
-//  2. A connection is used only once etcd is known to have all that any majority has noted (verify).
+//  2. A connection is used only once etcd is known to have all that any majority has noted (verify). A folder may have been put
+//     back along with etcd. So that takes every node, a majority that has stayed running, or one whose connection has lasted.
 //  3. A call is made only if a majority has found etcd whole within agreementLife (mayCall).
 //  4. An empty folder is of no majority until it has joined, which takes a majority without it (mayJoin).
 
@@ -61,7 +65,7 @@ func (c *Config) showWhole(era uint32, reports []report) bool {
 			return true
 		}
 		// A bucket shows by itself whether there has been a cluster.
-		if r.Seen.Era > 0 || era == 0 && c.Bucket {
+		if r.Sure && r.Seen.Era > 0 || era == 0 && c.Bucket {
 			witnesses++
 		}
 	}
@@ -136,7 +140,7 @@ func (s *session) explainWait(since time.Time) error {
 		wait = "etcd is empty, and a new cluster waits for all its nodes"
 	}
 	if len(words) > 0 {
-		wait += " (" + strings.Join(words, "; ") + ")"
+		wait += " (" + strings.Join(words, "; ") + ")" + s.remedyFor(answers)
 	} else {
 		wait = "checking etcd"
 	}
@@ -144,6 +148,25 @@ func (s *session) explainWait(since time.Time) error {
 		return fmt.Errorf("%w: %s. %s", errEmptyFolder, wait, emptyRemedy)
 	}
 	return errors.New(wait)
+}
+
+// remedyFor is empty unless a majority has answered, and can't vouch for its own folders.
+func (s *session) remedyFor(answers map[peer.Peer]answer) string {
+	marked := 0
+	for _, a := range answers {
+		if a.err == nil && a.Seen.Era > 0 {
+			marked++
+		}
+	}
+	if s.isVerified() || marked < s.config.Group.Majority() {
+		return ""
+	}
+	remedy := ". A start takes every node, since etcd and a folder may have been put back together. Start the absent one, on an empty folder " +
+		"if it is gone for good. If it is stopped, and nothing was put back from a copy, start the others with --trust-disk"
+	if s.trust.isIgnored {
+		remedy += ". " + admit.TrustIgnored
+	}
+	return remedy
 }
 
 // awaitNoted returns nil once a majority has noted all that etcd has now, and has synced that up to a revision.

@@ -36,6 +36,8 @@ type report struct {
 	Seen progress
 	// Verified is set if the node knows that this etcd has every acknowledged write.
 	Verified bool
+	// Sure is set if Seen has not been rolled back: the process has caught up, or has the operator's word.
+	Sure bool
 	// Counts is set if it has written down how far etcd has got, and its folder is one of the cluster's.
 	Counts bool
 	// Unsynced is the first revision of Seen that a power cut would make it forget, or 0.
@@ -67,7 +69,7 @@ func (w *Witness) reportTo(ctx context.Context, from question) (report, error) {
 }
 
 func (s *session) report(ctx context.Context) (report, error) {
-	verifiedAt := s.verified.Load()
+	verifiedAt, isSure := s.verified.Load(), s.hasCaughtUp.Load() || s.trust.holds()
 	now, err := s.check(ctx)
 	if err == nil {
 		err = s.inspect(ctx, now.Era)
@@ -77,7 +79,7 @@ func (s *session) report(ctx context.Context) (report, error) {
 	}
 	verified := verifiedAt == s.connections.Load()
 	counts := verified && (now.Era == 0 || !s.config.Folder.Empty())
-	answer := report{Era: now.Era, Seen: s.marks.get().progress, Verified: verified, Counts: counts}
+	answer := report{Era: now.Era, Seen: s.marks.get().progress, Verified: verified, Sure: isSure, Counts: counts}
 	answer.Unsynced = s.marks.unsynced(answer.Seen)
 	return answer, s.marks.awaitWritten(ctx)
 }

@@ -56,7 +56,10 @@ type Config struct {
 	Restored uint32
 	// Bucket is set if the objects are in one.
 	Bucket bool
-	Log    *slog.Logger
+	// TrustDisk and TrustWord are --trust-disk and its value.
+	TrustDisk bool
+	TrustWord string
+	Log       *slog.Logger
 }
 
 // Witness lets a node use etcd only while a majority of the nodes finds there all that it has ever seen.
@@ -67,6 +70,9 @@ type Witness struct {
 	marks   *markFile
 	callers callers
 	rivals  rivals
+	trust   diskTrust
+	// hasCaughtUp is set once this process has raised its mark to an etcd that was whole. No rollback of its folder lowers that.
+	hasCaughtUp atomic.Bool
 	// session is nil between two of them.
 	session atomic.Pointer[session]
 	// refusal is set while the node does not work on the etcd that it reaches.
@@ -75,11 +81,15 @@ type Witness struct {
 
 // OpenWitness opens or makes a node's file.
 func OpenWitness(config Config) (*Witness, error) {
+	trust, err := openTrust(&config)
+	if err != nil {
+		return nil, err
+	}
 	marks, err := openMarkFile(config.Path, config.Group.Self.Name, config.Restored, config.Log)
 	if err != nil {
 		return nil, err
 	}
-	w := &Witness{config: config, run: rand.Text(), marks: marks}
+	w := &Witness{config: config, run: rand.Text(), marks: marks, trust: trust}
 	w.rivals.newFolder = marks.get().Era == 0
 	return w, nil
 }
@@ -187,6 +197,9 @@ func (w *Witness) runOnce(ctx context.Context, serve func(context.Context, *clie
 	}
 	work.Go(func() { s.logWaits(ctx) })
 	err = s.await(ctx, s.mayCall)
+	if err == nil {
+		err = w.trust.spend()
+	}
 	if err == nil {
 		s.tryBeat(ctx) // Before any answer, so that even the shortest run leaves what an older copy of etcd lacks.
 		work.Go(func() { s.keepBeating(ctx) })
