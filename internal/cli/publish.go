@@ -31,6 +31,7 @@ type publishFlags struct {
 	forecast     float64
 	shares       []string
 	ignored      []string
+	bringBack    []string
 	asJSON       bool
 	addRungs     bool
 	lastResort   bool
@@ -57,6 +58,9 @@ A title appears only when all of it is safe at the origin. After an interruption
 command again: it sends only what is missing, and an unchanged title keeps its version. A title also
 keeps its forecast, shares, dates and added rungs, unless new ones are given.
 
+A list, or a folder of titles, leaves a withdrawn or purged title down and names it, unless
+--bring-back has its name.
+
 To share a release between machines, run the same command on each. They take turns at its titles,
 and each ends when all are in.
 
@@ -73,6 +77,7 @@ The exit status is 1 if any title was not published.`,
 	flags.StringVar(&f.from, "from", "", "the first `day` (in UTC) or time at which the titles may be watched, or none (default: as before)")
 	flags.StringVar(&f.until, "until", "", "the last `day` (in UTC) or time at which the titles may be watched, or none (default: as before)")
 	flags.StringArrayVar(&f.ignored, "ignore-column", nil, "the `heading` of another column in a list, which holds no licence date and is left out; repeatable")
+	flags.StringArrayVar(&f.bringBack, "bring-back", nil, "a `title` of the list to publish though it has been withdrawn or purged; repeatable")
 	flags.StringVar(&f.work, "work", "", "folder to cut videos in (default: roadside/cuts in the user's cache folder)")
 	flags.BoolVar(&f.addRungs, "add-rungs", false, "give a package with one size of picture three smaller ones, with ffmpeg (default: as before)")
 	flags.BoolVar(&f.lastResort, "last-resort", true, "give a new film a rung of about 190 kbps, with ffmpeg; if given, also add it to a published one, or with =false take it away")
@@ -156,7 +161,7 @@ func (f *publishFlags) run(cmd *cobra.Command, source string) error {
 	publisher := publish.Publisher{
 		Origin: client, Work: f.work, Progress: printProgress(cmd.ErrOrStderr()),
 		AddRungs: ifGiven(cmd, "add-rungs", f.addRungs), LastResort: ifGiven(cmd, "last-resort", f.lastResort),
-		Cut: f.cut, NewVersion: f.newVersion, BrowsersOnly: f.browsersOnly,
+		Cut: f.cut, NewVersion: f.newVersion, BrowsersOnly: f.browsersOnly, BringBack: f.bringBack,
 	}
 	err = publisher.Release(cmd.Context(), items, func(item publish.Item, r publish.Result, err error) {
 		switch {

@@ -29,6 +29,8 @@ type Item struct {
 	Licence originapi.Licence
 	Details Details
 	Length  Length
+	// IsListed marks a row of a table, or an entry of a folder of titles. Those are run again, and so undo no takedown.
+	IsListed bool
 }
 
 var videoExtensions = []string{".3gp", ".avi", ".flv", ".m2ts", ".m4v", ".mkv", ".mov", ".mp4", ".mpeg", ".mpg", ".mts", ".mxf", ".ogv", ".ts", ".webm", ".wmv"}
@@ -56,6 +58,10 @@ func Items(source string, ignoredColumns ...string) (items []Item, skipped []str
 		items, err = listItems(source, ignoredColumns)
 	default:
 		items = []Item{{Name: defaultName(source, info.IsDir()), Source: source}}
+		return items, nil, checkDistinct(items)
+	}
+	for i := range items {
+		items[i].IsListed = true
 	}
 	if err == nil && len(items) == 0 {
 		err = fmt.Errorf("%s has no playlists, videos or titles in it", source)

@@ -78,15 +78,25 @@ func TestAPausedPublisherUndoesNothing(t *testing.T) {
 	}
 }
 
-func TestAReleaseTakesATitleThatWasPurgedBeforeIt(t *testing.T) {
+func TestAListThatIsRunAgainLeavesATakedownDown(t *testing.T) {
 	t.Parallel()
-	c := origintest.Start(t, 1, nil)
-	c.Publish(origintest.Draft("0", 1, 2, 100))
-	_, err := c.Operator.Withdraw(t.Context(), "0")
-	require.NoError(t, err)
-	_, err = c.Operator.Purge(t.Context(), "0")
-	require.NoError(t, err)
-	results, _, err := release(t, Publisher{Origin: c.Operator}, night(t, 2))
-	require.NoError(t, err)
-	require.EqualValues(t, 2, results["0"].Version)
+	for _, titles := range []int{1, 3} {
+		c, list := origintest.Start(t, 1, nil), night(t, titles)
+		_, _, err := release(t, Publisher{Origin: c.Operator}, list)
+		require.NoError(t, err)
+		for _, takeDown := range []func(context.Context, string) (originapi.Title, error){c.Operator.Withdraw, c.Operator.Purge} {
+			down, err := takeDown(t.Context(), "0")
+			require.NoError(t, err)
+			results, failures, err := release(t, Publisher{Origin: c.Operator, BringBack: []string{"1"}}, list)
+			require.NoError(t, err)
+			require.ErrorIs(t, failures["0"], ErrTakenDown)
+			require.Len(t, results, titles-1)
+			entry, err := c.Operator.Title(t.Context(), "0")
+			require.NoError(t, err)
+			require.Equal(t, down.Changes, entry.Changes)
+		}
+		results, _, err := release(t, Publisher{Origin: c.Operator, BringBack: []string{"0"}}, list)
+		require.NoError(t, err)
+		require.EqualValues(t, 2, results["0"].Version)
+	}
 }

@@ -48,7 +48,9 @@ type Publisher struct {
 	BrowsersOnly bool
 	// NewVersion encodes a source again that the origin has already, and takes the result even if its bytes differ.
 	NewVersion bool
-	Progress   Progress
+	// BringBack names the listed titles that are to be published though they have been taken down.
+	BringBack []string
+	Progress  Progress
 
 	// link is shared by the titles of a release, and nil outside one.
 	link *uplink
@@ -64,6 +66,9 @@ var errOvertaken = errors.New("somebody else has changed the title since this co
 // Publish publishes one title. Nothing of it can be seen unless all of it is acknowledged.
 func (p Publisher) Publish(ctx context.Context, item Item) (Result, error) {
 	item, entry, err := p.named(ctx, item)
+	if err == nil {
+		err = p.checkTakedown(item, entry)
+	}
 	if err != nil {
 		return Result{}, err
 	}

@@ -160,7 +160,7 @@ var errInHand = errors.New("another publisher has it in hand")
 func isOfOneTitle(err error) bool {
 	_, ofItsFiles := errors.AsType[sourceError](err)
 	refusals := []int{http.StatusBadRequest, http.StatusConflict, http.StatusRequestEntityTooLarge, http.StatusFailedDependency}
-	return ofItsFiles || errors.Is(err, errOvertaken) || slices.Contains(refusals, wire.Status(err))
+	return ofItsFiles || errors.Is(err, errOvertaken) || errors.Is(err, ErrTakenDown) || slices.Contains(refusals, wire.Status(err))
 }
 
 func (r *sharing) take(ctx context.Context, t *turn) error {
@@ -188,7 +188,10 @@ func (r *sharing) try(ctx context.Context, t *turn) (Result, error) {
 	if r.alone {
 		return r.Publish(ctx, t.Item)
 	}
-	item, _, err := r.named(ctx, t.Item)
+	item, entry, err := r.named(ctx, t.Item)
+	if err == nil && entry.Changes == r.changesBefore[item.Name] { // Otherwise it has been overtaken.
+		err = r.checkTakedown(item, entry)
+	}
 	if err != nil {
 		return Result{}, err
 	}
