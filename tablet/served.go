@@ -44,6 +44,8 @@ type servedView struct{ *View }
 
 func (v servedView) Edition() *edition.Edition { return v.edition }
 
+func (v servedView) Purged() error { return v.engine.withheld.Purged(v.permit) }
+
 func (v servedView) Watch() *meter.Watch { return v.watch }
 
 func (v servedView) Ticket() playback.Ticket {

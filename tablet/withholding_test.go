@@ -204,6 +204,22 @@ func TestAHeldFilmStopsOnceTheTabletKnowsThatItIsPurged(t *testing.T) {
 	}
 }
 
+func TestAPurgedFilmsPlaylistsAreRefusedToo(t *testing.T) {
+	inVirtualTime(t, func(t *testing.T) {
+		w := newWorld(t)
+		film := w.ladder(2, 4)
+		r := w.rider(withCellular(w))
+		var playlists []string
+		for _, top := range []string{TitlePath("film"), "/titles/film/published.m3u8"} {
+			playlists = append(playlists, w.call(http.MethodGet, r.address()+top, "").follow(t)...)
+		}
+		require.NoError(t, r.withheld.List.Take(w.withheld.Load().Purge(firstOf(film))))
+		for _, address := range playlists {
+			require.Contains(t, w.call(http.MethodGet, address, "").body, "purged", address)
+		}
+	})
+}
+
 func TestAHeldFilmStopsOnATabletThatStandsAtASite(t *testing.T) {
 	inVirtualTime(t, func(t *testing.T) {
 		h := holdFilm(newWorld(t))

@@ -59,6 +59,8 @@ type Ticket struct {
 type View interface {
 	Edition() *edition.Edition
 	Ticket() Ticket
+	// Purged gives an error once its version has been.
+	Purged() error
 	// Watch gives what counts its viewing time.
 	Watch() *meter.Watch
 	// Feed gives the feed of one track, or of the rungs of a ladder, largest first.

@@ -39,6 +39,9 @@ func serveFile(w http.ResponseWriter, r *http.Request, view *hlsView, file *titl
 	if strings.Contains(r.Header.Get("Range"), ",") { // no player asks for several ranges at once
 		r.Header.Del("Range")
 	}
+	if err := view.refusePurged(); err != nil && !slices.ContainsFunc(file.Parts, func(p title.Part) bool { return len(p.Inline) == 0 }) {
+		return err
+	}
 	answer := newReply(w, r, view.edition.HasVariants())
 	isPreview := view.edition.IsPreview(r.Header.Get("Range"), file)
 	if !isPreview {

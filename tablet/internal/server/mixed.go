@@ -63,6 +63,9 @@ func serveMixed(w http.ResponseWriter, r *http.Request, view *hlsView, name stri
 	variantText, indexText, isChunk := strings.Cut(name, ".")
 	number, badVariant := strconv.ParseUint(variantText, 10, 16)
 	index, badIndex := strconv.ParseUint(indexText, 10, 31)
+	if err := view.refusePurged(); err != nil && (isInit || !isChunk) {
+		return err
+	}
 	w.Header().Set("Content-Type", contentTypeOf(r.PathValue("path")))
 	switch {
 	case mixed != nil && name == mixedTop:

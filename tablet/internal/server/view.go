@@ -2,8 +2,10 @@ package server
 
 import (
 	"context"
+	"net/http"
 	"time"
 
+	"velmora.example/roadside.git/internal/api/wire"
 	"velmora.example/roadside.git/internal/media/mix"
 	"velmora.example/roadside.git/tablet/internal/edition"
 	"velmora.example/roadside.git/tablet/internal/playback"
@@ -19,6 +21,14 @@ type hlsView struct {
 	chunkTimeout, ffmpegTimeout time.Duration
 	// awaitTurn is nil if the seat has its turn to play.
 	awaitTurn func(context.Context) error
+}
+
+// refusePurged is for an answer with no chunk in it, such as a playlist, a key or an init section. A feed refuses the others.
+func (v *hlsView) refusePurged() error {
+	if err := v.Purged(); err != nil {
+		return wire.Errorf(http.StatusServiceUnavailable, "%v", err)
+	}
+	return nil
 }
 
 func (s *Server) serving(view *seat.View) *hlsView {

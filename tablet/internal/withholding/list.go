@@ -70,10 +70,18 @@ func (w *rules) PermitOf(e *edition.Edition, pass originapi.Pass) Permit {
 	return p
 }
 
+// Purged gives an error for a view of which nothing may be handed over.
+func (w *rules) Purged(p Permit) error {
+	if p.wasPurged || w.purged.ends(p.Grant) {
+		return errPurged
+	}
+	return nil
+}
+
 // Ends gives an error for a view that gets no chunk, whether or not that is held.
 func (w *rules) Ends(p Permit) error {
 	switch {
-	case p.wasPurged || w.purged.ends(p.Grant):
+	case w.Purged(p) != nil:
 		return errPurged
 	case w.IsBanned():
 		return errRevoked
