@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"velmora.example/roadside.git/internal/api/originapi"
 	"velmora.example/roadside.git/internal/keep/backup"
 	"velmora.example/roadside.git/internal/keep/origin"
 	"velmora.example/roadside.git/internal/keep/origin/origintest"
@@ -36,7 +37,7 @@ func TestASalvageOfAnOlderCopyUndoesNoChangeThatTheBucketHasNotSeen(t *testing.T
 	c, bucket, doors := onBucket(t, 1)
 	c.StartAll()
 	publish(c, "film", 1)
-	_, err := c.Operator.Withdraw(t.Context(), "film")
+	withdrawn, err := c.Operator.Withdraw(t.Context(), "film")
 	require.NoError(t, err)
 	c.Stop(0)
 	copied := origin.Storage{Dir: copyOf(t, c, 0), S3: bucket.Door(t).Config}
@@ -47,7 +48,10 @@ func TestASalvageOfAnOlderCopyUndoesNoChangeThatTheBucketHasNotSeen(t *testing.T
 		}
 		return 0
 	})
-	film := publish(c, "film", 1)
+	draft, film := origintest.Draft("film", 1, 8, 5000)
+	require.NoError(t, c.Operator.Upload(t.Context(), film))
+	_, err = c.Operator.CommitOnce(t.Context(), draft, originapi.Commit{Change: originapi.Change{Name: "film", Changes: withdrawn.Changes}})
+	require.True(t, originapi.IsNotYetSafe(err), "%v", err)
 	c.Stop(0)
 	_, err = origin.Salvage(t.Context(), copied, c.Authority.Bundle)
 	require.ErrorContains(t, err, "--take-bucket")
