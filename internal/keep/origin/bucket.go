@@ -37,6 +37,8 @@ const (
 	bucketLookWait  = 15 * time.Second
 	// bucketWriteEvery is how soon an idle node finds that the bucket takes no writes.
 	bucketWriteEvery = 30 * time.Second
+	// crowdsRest lets enrolments share a write of the note, since some buckets take only one a second to a key.
+	crowdsRest = time.Second
 )
 
 var (
@@ -226,7 +228,7 @@ func (g *bucketGuard) lookAtBucket(ctx context.Context, write bool) error {
 	if write || changes > reached || strings.HasSuffix(note, noteQuestion) {
 		ctx, cancel := context.WithTimeout(ctx, bucketLookWait)
 		defer cancel()
-		err = g.setReached(ctx, changes, true)
+		err = g.setReached(ctx, changes, true, 0)
 	}
 	return g.noteBucket(err)
 }
@@ -237,10 +239,12 @@ type reachedNote struct {
 	// changes is the last count that was written, and identity whose it was. A node may run on through a salvage.
 	changes  int64
 	identity string
+	at       time.Time
 }
 
-// setReached writes the note. Unless it must, it doesn't if this node has written as high a count.
-func (g *bucketGuard) setReached(ctx context.Context, changes int64, must bool) error {
+// setReached writes the note. Unless it must, it doesn't if this node has written as high a count, and
+// otherwise first lets some time pass since the last write.
+func (g *bucketGuard) setReached(ctx context.Context, changes int64, must bool, rest time.Duration) error {
 	last := &g.stores.reached
 	err := last.writing.Acquire(ctx, 1)
 	if err != nil {
@@ -253,8 +257,9 @@ func (g *bucketGuard) setReached(ctx context.Context, changes int64, must bool) 
 	if !must && changes <= last.changes {
 		return nil
 	}
-	if !must { // Those who wait behind this write then need none.
-		latest, _ := g.catalogue.Changes(ctx)
+	if !must {
+		pause.For(ctx, rest-time.Since(last.at))
+		latest, _ := g.catalogue.Changes(ctx) // Those who wait behind this write then need none.
 		changes = max(changes, latest)
 	}
 	changes = max(changes, last.changes)
@@ -262,13 +267,13 @@ func (g *bucketGuard) setReached(ctx context.Context, changes int64, must bool) 
 	if err != nil {
 		return fmt.Errorf("%w: %w", errNoWrites, err)
 	}
-	last.changes = changes
+	last.changes, last.at = changes, time.Now()
 	return nil
 }
 
 // noteBeforeAnswer counts the changes so far in the bucket, if nothing else would show that this node's folder has been put back.
 // They are in force whatever it returns, so a bucket that fails holds up no purge or revocation.
-func (g *bucketGuard) noteBeforeAnswer(ctx context.Context) error {
+func (g *bucketGuard) noteBeforeAnswer(ctx context.Context, rest time.Duration) error {
 	if isAlone := g.member != nil && len(g.group.All) == 1; !isAlone || g.config.S3 == nil {
 		return nil
 	}
@@ -281,7 +286,7 @@ func (g *bucketGuard) noteBeforeAnswer(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return g.setReached(ctx, changes, false)
+	return g.setReached(ctx, changes, false, rest)
 }
 
 // bucketStatus remembers whether the last look at the bucket failed. It outlasts each service.

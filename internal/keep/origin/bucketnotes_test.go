@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	"velmora.example/roadside.git/internal/api/trust"
 	"velmora.example/roadside.git/internal/keep/origin"
@@ -119,9 +120,14 @@ func TestEnrolmentsDoNotEachWriteTheBucketsNote(t *testing.T) {
 		}
 		return 0
 	})
+	var enrolling errgroup.Group
 	for _, token := range tokens {
-		_, err = c.Client(c.Authority.Bundle).Enrol(t.Context(), c.Authority.Bundle, token)
-		require.NoError(t, err)
+		time.Sleep(50 * time.Millisecond) // Each comes after the last one's commit.
+		enrolling.Go(func() error {
+			_, err := c.Client(c.Authority.Bundle).Enrol(t.Context(), c.Authority.Bundle, token)
+			return err
+		})
 	}
+	require.NoError(t, enrolling.Wait())
 	require.LessOrEqual(t, int(writes.Load()), enrolments/2)
 }

@@ -55,7 +55,7 @@ func (c *commandRunner) Once(r *http.Request, in any, order catalogue.Order, run
 	if err != nil {
 		return nil, err
 	}
-	err = c.bucketGuard.noteBeforeAnswer(r.Context())
+	err = c.bucketGuard.noteBeforeAnswer(r.Context(), 0)
 	if err != nil {
 		return nil, originapi.NotYetSafe(fmt.Errorf("the bucket has no note of it, so it would be lost if this node's folder were put back: %w", err))
 	}

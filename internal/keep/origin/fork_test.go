@@ -152,7 +152,7 @@ func TestALoneNodeAcknowledgesNothingThatItsBucketRefuses(t *testing.T) {
 	require.ErrorContains(t, err, "second: the change is in force, and not yet safe")
 	requireStates(t, c, map[string]originapi.State{"first": originapi.Withdrawn, "second": originapi.Withdrawn})
 
-	enrolling, cancel := context.WithTimeout(t.Context(), time.Second)
+	enrolling, cancel := context.WithTimeout(t.Context(), 3*time.Second)
 	defer cancel()
 	_, err = c.Operator.Enrol(enrolling, c.Authority.Bundle.Public(), tokens[0])
 	require.ErrorContains(t, err, "no note of the enrolment")

@@ -120,7 +120,7 @@ func (c *credentialIssuer) enrol(r *http.Request, enrolment originapi.Enrolment)
 	if err != nil {
 		return nil, err
 	}
-	err = c.bucketGuard.noteBeforeAnswer(r.Context())
+	err = c.bucketGuard.noteBeforeAnswer(r.Context(), crowdsRest)
 	if err != nil {
 		return nil, wire.Errorf(http.StatusServiceUnavailable, "the bucket has no note of the enrolment yet: %v", err)
 	}

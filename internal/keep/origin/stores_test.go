@@ -64,13 +64,13 @@ func TestABucketThatTakesNoWritesIsReadAndFreed(t *testing.T) {
 	kept, purged := publish(c, "kept", 1), publish(c, "purged", 2)
 	doors[0].Hook(func(r *http.Request) int { return map[string]int{http.MethodPut: http.StatusForbidden}[r.Method] })
 	_, err := c.Operator.Withdraw(t.Context(), "purged")
-	require.NoError(t, err)
+	require.True(t, originapi.IsNotYetSafe(err), "%v", err)
 	c.Stop(0)
 	c.Start(0)
 	awaitProblem(c, 0, "can't use the bucket")
 	requirePlays(t, c, "kept", kept)
 	_, err = c.Operator.Purge(t.Context(), "purged")
-	require.NoError(t, err)
+	require.True(t, originapi.IsNotYetSafe(err), "%v", err)
 	c.Await(func() error {
 		if len(bucket.Keys("v1/titles/"+purged[0].Hash.String())) > 0 {
 			return errors.New("the purge has freed nothing")

@@ -40,7 +40,7 @@ type listedLine struct {
 }
 
 // hear reports whether known has changed.
-func (l *listedLine) hear(list *origin.Withheld, beat *fleetapi.Beat) (isNews bool) {
+func (l *listedLine) hear(host *origin.Host, beat *fleetapi.Beat) (isNews bool) {
 	switch isNews = beat.List != nil; {
 	case beat.ListRefused:
 		l.known, l.claimed = nil, nil
@@ -48,15 +48,15 @@ func (l *listedLine) hear(list *origin.Withheld, beat *fleetapi.Beat) (isNews bo
 		l.known, l.claimed = cmp.Or(l.known, new(withheld.Version)), new(*beat.List)
 		l.claimed.Epoch = beat.ListEpoch
 	}
-	if l.claimed != nil && list.Covers(*l.claimed) {
+	if l.claimed != nil && host.Withheld().Covers(*l.claimed) {
 		l.known, l.claimed, isNews = l.claimed, nil, true
 	}
 	return isNews
 }
 
 // addListed passes on an access point's version at each change, and with each load, so that a new leader learns it too.
-func (box *telemetry) addListed(s *stream, list *origin.Withheld, beat *fleetapi.Beat, isLoadDue bool) {
-	if !s.list.hear(list, beat) && !isLoadDue {
+func (box *telemetry) addListed(s *stream, host *origin.Host, beat *fleetapi.Beat, isLoadDue bool) {
+	if !s.list.hear(host, beat) && !isLoadDue {
 		return
 	}
 	if box.Listed == nil {

@@ -101,7 +101,7 @@ func (o *hub) hear(s *stream, beat *fleetapi.Beat) {
 	o.desk.Report(at, s.ap, saneReport(beat.Report))
 	o.desk.CallsFrom(s.ap, s.host)
 	s.version = cmp.Or(s.version, experience.Name(beat.Version))
-	box.addListed(s, o.node.host.Withheld(), beat, at >= s.loadDue)
+	box.addListed(s, o.node.host, beat, at >= s.loadDue)
 	box.addLoad(s, beat, at)
 	if members[s.ap].Address != s.address {
 		if box.Addresses == nil {
