@@ -15,7 +15,7 @@ var ErrTakenDown = errors.New("a list leaves it down")
 // checkTakedown takes the entry over which the item would be committed. A later takedown makes that commit fail.
 func (p Publisher) checkTakedown(item Item, entry originapi.Title) error {
 	isAsked := slices.ContainsFunc(p.BringBack, func(name string) bool { return title.Spelling(name) == title.Spelling(item.Name) })
-	if !item.IsListed || isAsked || entry.State == originapi.Live || entry.Version == 0 {
+	if !item.IsListed || isAsked || entry.State == originapi.Live || entry.Version == 0 || entry.Held == originapi.HeldReplaced {
 		return nil
 	}
 	how := "withdrawn"

@@ -25,7 +25,7 @@ func (s *router) routeStaff() {
 		routes.Unclaim:  wire.Endpoint(wire.JSON, smallBytes, s.publisher.unclaim),
 		routes.Commit:   command(s.commands, ofTitle[originapi.Commit](commitBytes), s.publisher.commit),
 		routes.Withdraw: command(s.commands, ofTitle[originapi.Change](smallBytes), s.remover.withdraw),
-		routes.LetBack:  command(s.commands, ofTitle[originapi.Change](smallBytes), s.publisher.letBack),
+		routes.LetBack:  command(s.commands, ofTitle[originapi.LetBack](smallBytes), s.publisher.letBack),
 		routes.Lease:    wire.Query(wire.JSON, s.lessor.state),
 		routes.SetLease: command(s.commands, leaseKind, s.lessor.setTerm),
 		routes.Purge:    wire.Handler(s.remover.purgeEverywhere),
@@ -37,7 +37,7 @@ func (s *router) routeStaff() {
 			return s.catalogue.Credentials.RevokeOne(r.Context(), s.config.Authority, subject)
 		}),
 		routes.OpenAPI: wire.Query(wire.JSON, func(*http.Request) (any, error) { return openapi.Description() }),
-		routes.Vouch:   command(s.commands, smallBytes, s.issuer.vouch),
+		routes.Vouch:   command(s.commands, closingNothing[struct{}](smallBytes), s.issuer.vouch),
 		routes.Holders: wire.Query(wire.JSON, s.issuer.holders),
 		routes.Revoked: wire.Query(wire.JSON, func(*http.Request) (*trust.RevocationList, error) {
 			return s.catalogue.Credentials.ForKeys(s.config.Authority), nil
