@@ -134,7 +134,7 @@ func (r *rig) publishHeld() {
 	found, err := originapi.OpenLookup(r.Authority.Bundle, answer, "held", "nonce")
 	require.NoError(r.t, err)
 	purge := []withheld.Entry{withheld.Purged(found.Tracks[0], withheld.Forever)}
-	parts := withhold.Sign(r.Authority, 0, withheld.Version{Cluster: found.List.Cluster}, purge)
+	parts := withhold.Sign(r.Authority, 0, withheld.Version{Cluster: found.List.Cluster}, nil, purge)
 	require.NoError(r.t, r.Operator.Return(r.t.Context(), originapi.Return{Parts: parts}))
 }
 
