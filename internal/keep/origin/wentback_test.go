@@ -56,7 +56,7 @@ func TestOthersWritesDoNotHideThatEtcdWentBack(t *testing.T) {
 	awaitBeat(t, config)
 	c.Stop(0, 1, 2)
 	older := c.CopyEtcd()
-	startTrusted(c, 0, 2)
+	c.StartTrusted(0, 2)
 	awaitBeat(t, config)
 	awaitBeat(t, config)
 	c.Stop(0, 2)
@@ -81,7 +81,7 @@ func TestAnEtcdThatWentBackWithANodesFolderIsNotServedWhileANodeIsAway(t *testin
 	awaitBeat(t, *c.Configs[0].Etcd)
 	c.Stop(0, 1, 2)
 	olderFolder, olderEtcd := copyOf(t, c, 1), c.CopyEtcd()
-	startTrusted(c, 0, 1)
+	c.StartTrusted(0, 1)
 	withdrawFilm(t, c)
 	c.Stop(0, 1)
 	c.MoveEtcd(olderEtcd)
@@ -91,15 +91,6 @@ func TestAnEtcdThatWentBackWithANodesFolderIsNotServedWhileANodeIsAway(t *testin
 	awaitProblem(c, 2, "--trust-disk")
 	c.Start(0)
 	awaitProblem(c, 1, lostAWithdrawal...)
-}
-
-// startTrusted gives some nodes --trust-disk for one start.
-func startTrusted(c *origintest.Cluster, nodes ...int) {
-	for _, node := range nodes {
-		c.Configs[node].TrustDisk = true
-		c.Start(node)
-		c.Configs[node].TrustDisk = false
-	}
 }
 
 func TestTwoOfThreeOnAnOutsideEtcdOutlastRestartsOneAtATime(t *testing.T) {
@@ -112,11 +103,11 @@ func TestTwoOfThreeOnAnOutsideEtcdOutlastRestartsOneAtATime(t *testing.T) {
 		publish(c, "film", uint64(seed))
 	}
 	c.Stop(0, 1)
-	startTrusted(c, 0, 1)
+	c.StartTrusted(0, 1)
 	c.AwaitReady(0, 1)
 	publish(c, "film", 3)
 	c.Stop(0, 1)
-	startTrusted(c, 0, 1)
+	c.StartTrusted(0, 1)
 	awaitProblem(c, 0, "--trust-disk is ignored")
 }
 
@@ -131,12 +122,12 @@ func TestANodeThatRanOnlyForAMomentKnowsAnEtcdThatWentBackAndOn(t *testing.T) {
 	awaitBeat(t, *c.Configs[0].Etcd)
 	c.Stop(0, 1, 2)
 	olderFolder, olderEtcd := copyOf(t, c, 1), c.CopyEtcd()
-	startTrusted(c, 0, 1)
+	c.StartTrusted(0, 1)
 	withdrawFilm(t, c)
 	c.Stop(0, 1)
 	c.MoveEtcd(olderEtcd)
 	c.Configs[1].Dir = olderFolder
-	startTrusted(c, 1, 2)
+	c.StartTrusted(1, 2)
 	for seed := range uint64(5) {
 		publish(c, fmt.Sprint("later ", seed), 2+seed)
 	}
@@ -153,14 +144,14 @@ func TestANodeThatKnowsThatEtcdWentBackStopsThoseThatServeIt(t *testing.T) {
 	awaitBeat(t, config)
 	c.Stop(0, 1, 2)
 	olderFolder, olderEtcd := copyOf(t, c, 1), c.CopyEtcd()
-	startTrusted(c, 0, 1)
+	c.StartTrusted(0, 1)
 	c.AwaitReady(0, 1)
 	awaitBeat(t, config)
 	awaitBeat(t, config) // It has noted the first by now.
 	c.Stop(0, 1)
 	c.MoveEtcd(olderEtcd)
 	c.Configs[1].Dir = olderFolder
-	startTrusted(c, 1, 2)
+	c.StartTrusted(1, 2)
 	c.AwaitReady(1, 2)
 	c.Start(0)
 	awaitProblem(c, 1, "as origin1 has seen")

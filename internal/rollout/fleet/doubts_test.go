@@ -53,7 +53,7 @@ func TestTheFlowModelAndAtlasAreMadeAnewWhileANodeThatMayHaveThemIsAway(t *testi
 	lost := r.named()
 	r.sweep(lost.Model, lost.Atlas)
 	r.salvage(snapshot)
-	r.Start(0, 1)
+	r.StartTrusted(0, 1)
 	r.AwaitReady(0, 1)
 	r.Await(func() error {
 		if r.named().Traffic == lost.Traffic { // The model is saved with it, and may have the same bytes as before.

@@ -50,7 +50,7 @@ func TestASalvageTakesSettingsThatWereFirstMadeAfterItsMetadata(t *testing.T) {
 	r.stopAll()
 	r.salvage(snapshot)
 
-	r.Start(0, 1)
+	r.StartTrusted(0, 1)
 	r.AwaitReady(0, 1)
 	r.hold(true) // There is a leader, which has read its settings, and can't yet search.
 	set := make(chan error, 1)

@@ -56,7 +56,7 @@ func TestASalvageOfAnOlderSnapshotGoesOnFromTheLatestViewingTimeOnAnyDisk(t *tes
 	etcd.Stop()
 	require.NoError(t, os.CopyFS(older, os.DirFS(whole)))
 	etcd.Start(whole)
-	r.Start(1, 2) // The node that is salvaged misses the rest.
+	r.StartTrusted(1, 2) // The node that is salvaged misses the rest.
 	r.watchFilm(2)
 	r.watchFilm(3)
 	r.Stop(1, 2)

@@ -247,7 +247,7 @@ func TestASalvageGoesOnFromTheLatestOfEachSettingThatIsGone(t *testing.T) {
 	r.sweep(first...)
 	r.salvage(snapshot)
 
-	r.Start(0, 1)
+	r.StartTrusted(0, 1)
 	r.AwaitReady(0, 1)
 	r.hold(true) // The settings are written before the search can end.
 	r.Start(2)

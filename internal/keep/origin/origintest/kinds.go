@@ -77,3 +77,12 @@ func (c *Cluster) EmptyEtcd() {
 		c.MoveEtcd(c.t.TempDir())
 	}
 }
+
+// StartTrusted gives some nodes --trust-disk for one start.
+func (c *Cluster) StartTrusted(nodes ...int) {
+	for _, node := range nodes {
+		c.Configs[node].TrustDisk = true
+		c.Start(node)
+		c.Configs[node].TrustDisk = false
+	}
+}
