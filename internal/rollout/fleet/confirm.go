@@ -12,6 +12,7 @@ import (
 	"velmora.example/roadside.git/internal/base/pause"
 	"velmora.example/roadside.git/internal/keep/origin"
 	"velmora.example/roadside.git/internal/model/withheld"
+	"velmora.example/roadside.git/internal/rollout"
 )
 
 // A purge is acknowledged once the access points that are up have it in force, and on their disks. Each reports its version of the list of what
@@ -65,7 +66,7 @@ func (box *telemetry) addListed(s *stream, host *origin.Host, beat *fleetapi.Bea
 	box.Listed[s.ap] = s.list.known
 }
 
-// unconfirmed leaves out those that hold nothing for viewers: the new, the revoked, and the retired that are off.
+// unconfirmed leaves out those from which no tablet takes a chunk: the new and the revoked. A retired one that is silent may be serving.
 func (t *term) unconfirmed(version withheld.Version) (found unconfirmed) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
@@ -78,13 +79,12 @@ func (t *term) unconfirmed(version withheld.Version) (found unconfirmed) {
 		}
 		member := t.leader.Member(ap)
 		health := view.health(ap, member)
-		isOff := health == fleetapi.HealthRetired && member.IsDown()
-		if health == fleetapi.HealthNew && !isHeard || isOff || t.node.host.Guard.Revocations.Has(trust.Identity{Role: trust.RoleAP, Name: name}.Subject(), "") {
+		if health == fleetapi.HealthNew && !isHeard || t.node.host.Guard.Revocations.Has(trust.Identity{Role: trust.RoleAP, Name: name}.Subject(), "") {
 			continue
 		}
 		found.Names = append(found.Names, name)
 		savesNothing := isHeard && has == nil
-		found.MayFollow = found.MayFollow || !savesNothing && health != fleetapi.HealthDown && health != fleetapi.HealthAway
+		found.MayFollow = found.MayFollow || !savesNothing && (member.Health == rollout.Up || !member.IsDown())
 	}
 	return found
 }

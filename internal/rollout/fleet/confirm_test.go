@@ -155,6 +155,23 @@ func (r *rig) claim(site string, beat func() fleetapi.Beat) {
 	r.await(func(s *fleetapi.Status) bool { return s.Fleet.Up == 1 })
 }
 
+func TestAPurgeNamesARetiredSiteThatIsSilentUntilItIsRevoked(t *testing.T) {
+	origintest.InVirtualTime(t, func(t *testing.T) {
+		r := newOrigin(t, 1, fleet.Config{})
+		require.NoError(t, r.client.Register(t.Context(), []fleetapi.Site{{Name: "cut off"}}))
+		r.enrol("cut off")
+		r.await(func(s *fleetapi.Status) bool { return s.Fleet.Up == 1 })
+		r.sites[0].stop()
+		r.await(func(s *fleetapi.Status) bool { return s.Fleet.Down == 1 })
+		require.NoError(t, r.client.Retire(t.Context(), []string{"cut off"}))
+		began := time.Now()
+		require.Equal(t, "1", r.purgeAt(0, "first"))
+		require.Less(t, time.Since(began), 10*time.Second, "it is not waited for")
+		require.NoError(t, r.client.Revoke(t.Context(), []string{"cut off"}))
+		require.Equal(t, "0", r.purgeAt(0, "second"))
+	})
+}
+
 func TestAVersionThatTheOriginNeverHadConfirmsNothing(t *testing.T) {
 	origintest.InVirtualTime(t, func(t *testing.T) {
 		r := newOrigin(t, 1, fleet.Config{})
