@@ -49,7 +49,9 @@ type disk struct {
 
 	mu sync.Mutex
 	// kinds has those that have ever been written in each folder.
-	kinds   map[string]map[string]bool
+	kinds map[string]map[string]bool
+	// synced has the kinds of which a file has been synced.
+	synced  map[string]bool
 	trouble *trouble
 }
 
@@ -61,7 +63,7 @@ type trouble struct {
 }
 
 func newDisk(t *testing.T) *disk {
-	d := &disk{dir: t.TempDir(), kinds: map[string]map[string]bool{}}
+	d := &disk{dir: t.TempDir(), kinds: map[string]map[string]bool{}, synced: map[string]bool{}}
 	platter, err := fs.NewLoopbackRoot(t.TempDir())
 	require.NoError(t, err)
 	d.root = &node{platter.(*fs.LoopbackNode), d}
@@ -159,6 +161,10 @@ const (
 // meet comes before each call on a file, and gives its error if it has one.
 func (d *disk) meet(file string, c call) syscall.Errno {
 	d.mu.Lock()
+	if c == syncing {
+		_, kind := kindOf(file)
+		d.synced[kind] = true
+	}
 	tr := d.trouble
 	isMet := tr.covers(file) && (tr.fault != fill || c == growth)
 	if isMet {

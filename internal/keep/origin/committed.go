@@ -35,7 +35,8 @@ type committedFiles struct {
 	calls *diskcall.Guard
 	side  sideFiles
 	// writing keeps a note from being listed before it is whole.
-	writing sync.Mutex
+	writing     sync.Mutex
+	hasNotesDir bool
 }
 
 func newCommittedFiles(dir string, side sideFiles) *committedFiles {
@@ -45,7 +46,7 @@ func newCommittedFiles(dir string, side sideFiles) *committedFiles {
 	}
 }
 
-// note writes down some versions before the node tells anybody of them. It waits for no sync, since look-ups wait for
+// note writes down some versions before the node tells anybody of them. It waits for the sync, though look-ups wait for
 // the mirror. If it fails, the next save has them.
 func (f *committedFiles) note(versions catalogue.Committed) {
 	_ = f.calls.Do(f.notesDir, func() error {
@@ -55,11 +56,14 @@ func (f *committedFiles) note(versions catalogue.Committed) {
 		if err != nil {
 			return err
 		}
-		err = durable.MakeDirUnsynced(f.notesDir)
-		if err != nil {
-			return err
+		if !f.hasNotesDir {
+			err = durable.MakeDir(f.notesDir)
 		}
-		return durable.WriteUnsynced(filepath.Join(f.notesDir, rand.Text()), data)
+		if err == nil {
+			err = durable.WriteFile(filepath.Join(f.notesDir, rand.Text()), data, 0o600)
+		}
+		f.hasNotesDir = err == nil
+		return err
 	})
 }
 
