@@ -166,6 +166,9 @@ func (a attempt) make(ctx context.Context, send sender) (_ Result, err error) {
 	if a.overtaken && a.entry.State != originapi.Live {
 		return Result{}, errOvertaken
 	}
+	if err := a.checkTakedown(a.item, a.entry); err != nil { // A hand-back may have brought one, and no change with it.
+		return Result{}, err
+	}
 	if err := a.item.Licence.ApplyTo(new(a.entry)); err != nil {
 		return Result{}, sourceError{err}
 	}

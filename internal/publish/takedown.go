@@ -15,12 +15,16 @@ var ErrTakenDown = errors.New("a list leaves it down")
 // checkTakedown takes the entry over which the item would be committed. A later takedown makes that commit fail.
 func (p Publisher) checkTakedown(item Item, entry originapi.Title) error {
 	isAsked := slices.ContainsFunc(p.BringBack, func(name string) bool { return title.Spelling(name) == title.Spelling(item.Name) })
-	if !item.IsListed || isAsked || entry.State == originapi.Live || entry.Version == 0 || entry.Held == originapi.HeldReplaced {
+	var how string
+	switch {
+	case !item.IsListed || isAsked || entry.Held == originapi.HeldReplaced:
 		return nil
-	}
-	how := "withdrawn"
-	if entry.State == originapi.Unknown {
+	case entry.State == originapi.Withdrawn, entry.TakenDown:
+		how = "withdrawn"
+	case entry.State == originapi.Unknown && entry.Version > 0:
 		how = "purged"
+	default:
+		return nil
 	}
 	return fmt.Errorf("it has been %s, and %w. Take it off the list, or give its name to --bring-back", how, ErrTakenDown)
 }

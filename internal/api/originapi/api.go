@@ -60,6 +60,8 @@ type Title struct {
 	// Held is set for a title that is Withdrawn by what a restore had lost, until an operator decides. Hold has all the reasons.
 	Held Held          `json:"held,omitempty"`
 	Hold withheld.Hold `json:"-" cbor:",omitempty"`
+	// TakenDown is set for a title that a restore has lost, if it had been withdrawn or purged. Only the entry of one title has it.
+	TakenDown bool `json:"taken_down,omitempty" cbor:"-"`
 	// Forecast is the publisher's forecast of the title's popularity, relative to the others'.
 	Forecast float64 `json:"forecast"`
 	// ForecastOverride is what an operator has set in its place, if anything. Only the list of all titles has it.

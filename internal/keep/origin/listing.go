@@ -58,6 +58,7 @@ func (b *titleBrowser) oneTitle(r *http.Request) (originapi.Title, error) {
 	if IsForMonitor(r) && entry.IsUnderEmbargoAt(b.clock.read().earliest) {
 		entry = originapi.Title{Name: name, State: originapi.Unknown}
 	}
+	entry.TakenDown = !IsForMonitor(r) && b.catalogue.Library.IsLostAndTakenDown(entry)
 	if entry.State == originapi.Unknown || r.Header.Get("Prefer") == originapi.PreferMinimal {
 		return entry, nil
 	}

@@ -381,3 +381,23 @@ func TestARestoreLowersNoRating(t *testing.T) {
 		"raised": originapi.Withdrawn, "remade": originapi.Withdrawn, "no longer rated": originapi.Withdrawn, "lowered": originapi.Live, "rated at last": originapi.Live,
 	})
 }
+
+func TestATitleThatARestoreHasLostTellsOfItsTakedown(t *testing.T) {
+	origintest.InVirtualTime(t, func(t *testing.T) {
+		c, saved := origintest.Start(t, 1, nil), t.TempDir()
+		site := enrolListSite(t, c, "quay")
+		save(t, c, saved)
+		publishSmall(c, 1, "withdrawn", "purged", "only lost")
+		publishSmall(c, 2, "only lost")
+		withdraw(t, c, "withdrawn")
+		purge(t, c, "purged")
+		site.meet()
+		restoreInPlace(t, c, saved)
+		site.meet()
+		for name, want := range map[string]bool{"withdrawn": true, "purged": true, "only lost": false, "new": false} {
+			entry, err := c.Operator.Title(t.Context(), name)
+			require.NoError(t, err)
+			require.Equal(t, want, entry.TakenDown, name)
+		}
+	})
+}

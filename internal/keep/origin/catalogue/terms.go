@@ -74,6 +74,13 @@ func (c *Library) withCarried(t withheld.Title) withheld.Title {
 	return t.Merged(withheld.LatestOf(c.carried.rows[rowName(t.ID)].value.Entries))
 }
 
+// IsLostAndTakenDown reports a title of which the catalogue has only a withdrawal that was handed back. It takes the lock.
+func (c *Library) IsLostAndTakenDown(entry originapi.Title) bool {
+	c.mirror.mu.RLock()
+	defer c.mirror.mu.RUnlock()
+	return entry.Version == 0 && c.termsOf(entry).Withdrawn
+}
+
 // hasTerms is false for a title that was published once with no dates, and so can have lifted nothing.
 func (c *Library) hasTerms(t originapi.Title) bool {
 	return t.Changes > 1 || !t.From.IsZero() || !t.Until.IsZero() || c.mirror.now().Era > trust.FirstEra
