@@ -10,6 +10,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -38,14 +39,14 @@ var oldViewing = fleetapi.Viewing{Month: "2026-12", Title: "film", Seconds: 4}
 
 // TestOldBackups restores backups that earlier releases wrote, with throwaway keys, onto three nodes.
 func TestOldBackups(t *testing.T) {
-	for release, hasViewing := range map[string]bool{"1d9dda6": false, "ad3c5b3": true, "04da27c": true} {
+	for release, hasViewing := range map[string]bool{"1d9dda6": false, "ad3c5b3": true, "04da27c": true, "4616f6b5": true} {
 		t.Run(release, func(t *testing.T) {
+			archive, err := filepath.Abs("testdata/backup-" + release + ".tar.gz")
+			require.NoError(t, err)
+			if release == *olderRelease { // A real program needs the real clock and network.
+				t.Run("writing", func(t *testing.T) { writeOldBackup(t, archive, hasViewing) })
+			}
 			origintest.InVirtualTime(t, func(t *testing.T) {
-				archive, err := filepath.Abs("testdata/backup-" + release + ".tar.gz")
-				require.NoError(t, err)
-				if release == *olderRelease {
-					writeOldBackup(t, archive, hasViewing)
-				}
 				dir := t.TempDir()
 				runIn(t, dir, "tar", "--extract", "--touch", "--file", archive)
 				r := restoredRig(t, dir)
@@ -129,7 +130,7 @@ func oldSegment(name string, version, index int) []byte {
 
 func claimOldViewing(t *testing.T, client *originapi.Client) {
 	entry := viewing.Entry{Month: oldViewing.Month, Title: oldViewing.Title, Seconds: oldViewing.Seconds}
-	_, err := client.ClaimViewing(t.Context(), &viewing.Claim{Meter: 7, Statements: []viewing.Statement{{Number: 1, Entries: []viewing.Entry{entry}}}})
+	_, err := client.ClaimViewing(t.Context(), &viewing.Claim{Meter: 7, Clock: time.Now().Unix(), Statements: []viewing.Statement{{Number: 1, Entries: []viewing.Entry{entry}}}})
 	require.NoError(t, err)
 }
 

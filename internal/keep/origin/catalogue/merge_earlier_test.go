@@ -24,3 +24,15 @@ func TestTheFirstTakedownOfAnEarlierReleasesTitleIsMergedBack(t *testing.T) {
 	withdrawn.Hold = withheld.HoldWithdrawn
 	require.Equal(t, withdrawn, merged)
 }
+
+// A node of 4616f6b5 stops at a value of a later format than the first, in any table that it mirrors.
+func TestARestoredCatalogueHasARecordThatStopsTheLastRelease(t *testing.T) {
+	c, latest := New(nil, new(trust.Revocations)), byte(0)
+	for _, record := range Closed(Closed(nil, 2), 3) {
+		require.NoError(t, c.Withheld.closed.apply(string(record.Key), record.Value, 1, false))
+		require.False(t, c.passing(string(record.Key)), "a backup has it too")
+		latest = max(latest, record.Value[0])
+	}
+	require.Len(t, c.Withheld.closed.rows, 2)
+	require.Greater(t, latest, byte(1))
+}

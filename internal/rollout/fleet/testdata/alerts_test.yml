@@ -20,6 +20,17 @@ tests:
         exp_alerts:
           - exp_labels: {severity: ticket, line: "7"}
             exp_annotations: {summary: "Passengers on line 7 are stalled for over 2% of the time"}
+  - name: held titles are named
+    interval: 1m
+    input_series:
+      - {series: 'roadside_fleet_held_titles{as="replaced", titles="Dawn, Dusk"}', values: 2x10}
+      - {series: 'roadside_fleet_held_titles{as="taken down", titles=""}', values: 0x10}
+    alert_rule_test:
+      - eval_time: 6m
+        alertname: RoadsideTitlesHeld
+        exp_alerts:
+          - exp_labels: {severity: ticket, as: replaced, titles: "Dawn, Dusk"}
+            exp_annotations: {summary: "Held as replaced since a restore, until an operator decides: Dawn, Dusk"}
   - name: a power cut pages, and a few dead access points do not
     interval: 1m
     input_series:
