@@ -71,6 +71,6 @@ The list of what is withheld now gives a later version's tracks, for as long as 
 | Keep every track that the origin doesn't know | Each night's purged titles would stay too |
 | A mark for the title's name | A site knows a track's title only from a cache, which has mostly dropped it |
 
-## What is left
+## What was left
 
-The bytes are still deleted if the sites have them only under another title that the restore has lost, or if no list that has the later version is handed back first. The test shows what sites are told. No real site was run for it.
+The bytes were still deleted if the sites had them only under another title that the restore had lost. [Sites now delete nothing meanwhile](bugs/lost-manifest-lets-sites-delete-last-copies.md).

@@ -4,6 +4,8 @@
 
 ## A purge of old details
 
+This design deleted films in eight more ways, and [held titles](held-titles.md) have replaced it.
+
 A new synopsis, rating or last resort makes a new version, and a routine purge takes the one before. A backup from before both has only that one. Purges are final, so the restored origin deleted a film that nobody had taken down.
 
 | option | why not |

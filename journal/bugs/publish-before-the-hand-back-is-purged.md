@@ -1,13 +1,23 @@
-# A film that is published before the hand-back can be purged by it
+# A film that was published before the hand-back was purged by it
 
-Open. An independent reader tried six orders around the fix for [a publish that took a purged number](../withheld-heirs.md). Four kept the title, and two lost it in the same way.
+Found by an independent reader, and with a last resort by an independent test on real processes.
 
-A backup has version 1. Version 2 brings another picture, version 3 a third, and a routine purge takes 1 and 2. After the restore, the operator publishes the second picture again, before any site has handed its list back.
-That is version 2 once more, with the same first track. It is acknowledged, and the hand-back then deletes the title. No version was kept with that picture, so there is no number to move it to.
+## How it showed
 
-| way | why not |
-| --- | --- |
-| Give it a new number at the hand-back | The entry can't tell a routine purge from a takedown. An operator who repeats the lost nights' lists would bring a film back that must stay down |
-| Refuse each publish until the origin has opened | That would close most of the gap, though a device may bring the purge later still. But a restore whose sites are slow to return could then not be given its lost titles. Not tried |
+After a restore, and before any site had handed its list back, the operator published a cut that had been purged since the backup, or ran `last-resort`. That was acknowledged, and the hand-back then deleted the title.
 
-The source files are the operator's, and publishing them again brings the title back under a free number.
+## Cause
+
+The new version got a lost number, and so the tracks of a purged version. A last resort was purged with its original.
+
+## Fix
+
+A restored origin takes no commit and no claim until it opens, and the commands wait a minute for that. If a site is later still, the title is [held](../held-titles.md), and comes back under a free number.
+
+## Test
+
+`TestNothingIsPublishedBeforeTheHandBackAndALateOneDeletesNothing` and `TestARemakeBeforeTheHandBackOpensNothing`
+
+## Cost
+
+An origin whose sites are slow to return needs `roadside reopen` before it can be given its lost titles.

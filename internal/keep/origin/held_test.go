@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -16,6 +17,7 @@ import (
 	"velmora.example/roadside.git/internal/api/originapi"
 	"velmora.example/roadside.git/internal/api/trust"
 	"velmora.example/roadside.git/internal/api/wire"
+	"velmora.example/roadside.git/internal/base/known"
 	"velmora.example/roadside.git/internal/keep/origin"
 	"velmora.example/roadside.git/internal/keep/origin/origintest"
 	"velmora.example/roadside.git/internal/media/title"
@@ -441,5 +443,46 @@ func TestARestoreLowersNoRatingThatWasRaisedOverALostManifest(t *testing.T) {
 		restoreInPlace(t, c, saved)
 		site.meet()
 		requireStates(t, c, map[string]originapi.State{"raised": originapi.Withdrawn, "untouched": originapi.Live})
+	})
+}
+
+func TestKnownIssueBringingATitleBackOutranksARatingThatOnlyALateSiteKnows(t *testing.T) {
+	origintest.InVirtualTime(t, func(t *testing.T) {
+		c, saved := origintest.Start(t, 1, nil), t.TempDir()
+		site := enrolListSite(t, c, "late")
+		describe(c, "film", 0, "first")
+		save(t, c, saved)
+		describe(c, "film", 18, "first")
+		site.meet()
+
+		restoreInPlace(t, c, saved)
+		reopen(c)
+		withdraw(t, c, "film")
+		describe(c, "film", 0, "second") // A list with no ages takes the backup's over.
+		site.meet()
+		entry, err := c.Operator.Title(t.Context(), "film")
+		require.NoError(t, err)
+		known.Bug(t, entry.Held != "", "a film that was rated 18 is %s with the backup's rating", entry.State)
+	})
+}
+
+func TestKnownIssueALostTitlesLastDayLeavesTheListWithItsPurge(t *testing.T) {
+	origintest.InVirtualTime(t, func(t *testing.T) {
+		c, records, _ := withFaultyCatalogue(t)
+		site, saved := enrolListSite(t, c, "quay"), t.TempDir()
+		save(t, c, saved)
+		redate(t, c, "film", 1, originapi.Licence{Until: new(time.Now().Add(time.Hour))})
+		purge(t, c, "film")
+		require.NoError(t, records.Sync(t.Context()))
+		records.Present = func() (earliest, latest time.Time) {
+			return time.Now().Add(48 * time.Hour), time.Now().Add(48 * time.Hour)
+		}
+		require.NoError(t, records.Withheld.ForgetOldPurges(t.Context(), 0))
+		site.meet()
+
+		restoreInPlace(t, c, saved)
+		site.meet()
+		entry := c.Publish(origintest.Draft("film", 1, 3, 2000))
+		known.Bug(t, !entry.Until.IsZero(), "the title is published again with no last day")
 	})
 }

@@ -106,12 +106,14 @@ func (w *Withheld) mergeTitles(ctx context.Context, lost withheld.Lost) error {
 		var taken int
 		err := w.mirror.Update(ctx, func() error {
 			var all transaction
-			for taken = 0; taken < len(due); taken++ {
-				edit := w.library.editOf(due[taken])
-				terms, isNews := edit.merged(lost, titles[due[taken]], horizons)
+			taken = 0
+			for _, name := range due {
+				edit := w.library.editOf(name)
+				terms, isNews := edit.merged(lost, titles[name], horizons)
 				if isNews && !all.add(edit.unchanged, edit.reinstate(ctx, terms)) {
 					break
 				}
+				taken++
 			}
 			if len(all.ops) == 0 {
 				return nil
@@ -188,9 +190,9 @@ func (e *Edit) merged(lost withheld.Lost, ids []chunk.TrackID, horizons []withhe
 func (e *Edit) reinstate(ctx context.Context, terms withheld.Title) (writes []clientv3.Op) {
 	was, undone := e.terms, []string{}
 	e.setTerms(terms)
-	switch {
-	case terms.Hold == was.Hold:
-	case terms.Hold == 0:
+	switch terms.Hold {
+	case was.Hold:
+	case 0:
 		undone = append(undone, fmt.Sprintf("the lifting of the withdrawal of version %d", e.Version))
 	default:
 		undone = append(undone, fmt.Sprintf("the end of version %d, now held as %s", e.Version, originapi.HeldFor(terms.Hold)))
