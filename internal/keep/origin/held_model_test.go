@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"maps"
 	"math/rand/v2"
+	"os"
 	"path/filepath"
 	"slices"
 	"testing"
@@ -101,7 +102,7 @@ func newRestoreModel(t *testing.T, seed uint64) *restoreModel {
 		t: t, c: origintest.Start(t, 1, nil), random: rand.New(rand.NewPCG(seed, 0)), names: []string{"a", "b", "c"},
 		films: map[string]keptFilm{}, withdrawals: map[string]*operatorsWord{}, ratings: map[string]*operatorsWord{},
 	}
-	m.eras = backup.EraNote(filepath.Join(filepath.Dir(m.c.Configs[0].Dir), "era")) // It is restoreInPlace's.
+	m.eras = backup.EraNote(filepath.Join(filepath.Dir(t.TempDir()), "era")) // It is restoreInPlace's.
 	for _, name := range m.names {
 		m.sites = append(m.sites, modelSite{enrolListSite(t, m.c, name), map[uint32]int64{}})
 		m.publish()
@@ -253,7 +254,9 @@ func (m *restoreModel) backUp() {
 func (m *restoreModel) restore() {
 	number := m.random.IntN(len(m.backups))
 	m.t.Log("restore", number)
+	lost := m.c.Configs[0].Dir
 	restoreInPlace(m.t, m.c, m.backups[number].dir)
+	require.NoError(m.t, os.RemoveAll(lost)) // Each has etcd's log, of 64 MB.
 	m.films = maps.Clone(m.backups[number].films)
 }
 
@@ -270,6 +273,7 @@ func (m *restoreModel) rollBack() {
 	number := m.random.IntN(len(m.disks))
 	m.t.Log("roll back to disk", number)
 	m.c.Stop(0)
+	require.NoError(m.t, os.RemoveAll(m.c.Configs[0].Dir))
 	m.c.Configs[0].Dir, m.films = m.disks[number].dir, maps.Clone(m.disks[number].films)
 	m.c.Configs[0].Dir = copyOf(m.t, m.c, 0)
 	m.salvageStopped()
