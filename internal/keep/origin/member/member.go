@@ -15,6 +15,7 @@ import (
 	"slices"
 	"strings"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -155,7 +156,9 @@ func (m *Member) Run(ctx context.Context, serve func(context.Context, *clientv3.
 			pause.For(ctx, beatEvery)
 		case len(m.Group.All) > 1 && (errors.Is(err, ErrDamaged) || errors.Is(err, errRemoved)):
 			m.Log.Warn("this node must catch up from its peers", "cause", err)
-			m.self.setStatus(func(s *status) { s.damaged = true })
+			m.self.setStatus(func(s *status) { s.damaged, s.unread = true, isDiskError(err) })
+		case errors.Is(err, ErrDamaged) && isDiskError(err):
+			return fmt.Errorf("%w; start the node again once its disk reads well, or else restore from a backup", err)
 		case errors.Is(err, ErrDamaged):
 			return fmt.Errorf("%w; a lone node has no peer to mend it from: restore from a backup", err)
 		default:
@@ -189,6 +192,7 @@ func (m *Member) step(ctx context.Context, serve func(context.Context, *clientv3
 			problem += "; " + admit.TrustIgnored
 		}
 		m.self.setProblem(problem)
+		m.readAgain(ctx)
 	case admit.Pledge:
 		if next.Founding.Blank && m.AbsentDisk != nil {
 			return m.AbsentDisk
@@ -200,6 +204,26 @@ func (m *Member) step(ctx context.Context, serve func(context.Context, *clientv3
 		return m.start(ctx, next, serve)
 	}
 	return nil
+}
+
+// readAgain takes back a finding of damage that rested on an error of the disk, once the files read well. A restart would too.
+// It is for a node that has nobody to catch up from.
+func (m *Member) readAgain(ctx context.Context) {
+	saved := m.self.saved()
+	if !m.self.isUnread() || saved.Phase != admit.Voter || !pause.For(ctx, beatEvery) {
+		return
+	}
+	defer m.disk.Begin()()
+	if m.folder.inspect(saved) == nil {
+		m.Log.Info("this node's disk reads well again")
+		m.self.setStatus(func(s *status) { s.damaged, s.unread = false, false })
+	}
+}
+
+// isDiskError reports a failure that says nothing of the bytes, and so may pass.
+func isDiskError(err error) bool {
+	_, is := errors.AsType[syscall.Errno](err)
+	return is
 }
 
 // start runs etcd on the data that is there, or founds a cluster.

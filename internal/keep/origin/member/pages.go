@@ -2,6 +2,7 @@ package member
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -58,10 +59,10 @@ func readDatabase(path string, hold pin, visit func(bucket, key, value []byte) e
 		return fmt.Errorf("etcd's database: %w", err)
 	}
 	defer file.Close()
-	meta, release := pinnedMeta(file, hold)
+	meta, release, err := pinnedMeta(file, hold)
 	defer release()
 	if meta == nil {
-		return errors.New("etcd's database: both its headers are damaged")
+		return fmt.Errorf("etcd's database: %w", cmp.Or(err, errors.New("both its headers are damaged")))
 	}
 	all := pages{file: file, pageBytes: uint64(order.Uint32(meta[8:])), count: order.Uint64(meta[40:]), reached: map[uint64]bool{}}
 	root := all.visiting(func(name, bucket []byte) error {
@@ -75,22 +76,25 @@ func readDatabase(path string, hold pin, visit func(bucket, key, value []byte) e
 }
 
 // pinnedMeta gives the header of the transaction that is pinned, which is the latest both before and after.
-func pinnedMeta(file io.ReaderAt, hold pin) (meta []byte, release func()) {
+func pinnedMeta(file io.ReaderAt, hold pin) (meta []byte, release func(), err error) {
 	for {
-		meta = latestMeta(file)
+		meta, err = latestMeta(file)
 		release = hold()
-		if bytes.Equal(meta, latestMeta(file)) {
-			return meta, release
+		if again, _ := latestMeta(file); bytes.Equal(meta, again) {
+			return meta, release, err
 		}
 		release()
 	}
 }
 
-// latestMeta gives the header that bbolt would go by, or nil.
-func latestMeta(file io.ReaderAt) []byte {
+// latestMeta gives the header that bbolt would go by, or nil. With it comes any error of the disk.
+func latestMeta(file io.ReaderAt) (_ []byte, unread error) {
 	at := func(offset int64) []byte {
 		meta, sum := make([]byte, metaBytes), fnv.New64a()
 		_, err := file.ReadAt(meta, offset+headerBytes)
+		if isDiskError(err) {
+			unread = err
+		}
 		sum.Write(meta[:metaBytes-8])
 		if err != nil || sum.Sum64() != order.Uint64(meta[metaBytes-8:]) {
 			return nil
@@ -103,13 +107,13 @@ func latestMeta(file io.ReaderAt) []byte {
 		for size := int64(leastPage); second == nil && size <= largestPage; size *= 2 {
 			second = at(size)
 		}
-		return second
+		return second, unread
 	}
 	second := at(int64(order.Uint32(first[8:])))
 	if second != nil && order.Uint64(second[48:]) > order.Uint64(first[48:]) {
-		return second
+		return second, unread
 	}
-	return first
+	return first, unread
 }
 
 // visiting prepares for one bucket, whose keys must come in order.

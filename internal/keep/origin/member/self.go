@@ -45,6 +45,8 @@ type status struct {
 	suspect, damaged bool
 	running, quorum  bool
 	links            admit.Links
+	// unread is set if the disk only gave an error, when it was found damaged.
+	unread bool
 	// apartFrom is the one other node that answered the last survey, if a pair keeps the two from working together.
 	apartFrom string
 	// confirmed is when the next check is due, or zero if the database failed the last. doubt is why the node waits for that.
@@ -136,6 +138,12 @@ func (own *selfRecord) isConfirmed() bool {
 	own.mu.Lock()
 	defer own.mu.Unlock()
 	return time.Since(own.status.confirmed) < confirmedFor && own.status.links.Stage != admit.Leaving
+}
+
+func (own *selfRecord) isUnread() bool {
+	own.mu.Lock()
+	defer own.mu.Unlock()
+	return own.status.damaged && own.status.unread
 }
 
 func (own *selfRecord) full() error {
