@@ -51,6 +51,8 @@ That is within the noise. On a network, each write takes one more round trip to 
 
 ## Limits
 
+This one [has since been closed](bugs/outside-etcd-goes-back-with-a-folder.md), at the price that the table above declines.
+
 - If etcd and a node's folder go back together, a second node was away, and the node that knows better is down, two nodes clear the old data. The third stops them when it returns, if the snapshot has a beat of its folder, and [lacks its last one](bugs/short-run-leaves-no-beat.md).
 
 ## The tests on both kinds

@@ -91,7 +91,7 @@ Until a site is upgraded it confirms no purge, and has no say in reopening. Unti
 
 ## Limits
 
-- A rollback shows only while the cluster's list is behind the one that it is shown. Versions carry no hash of their history, so a fork that has caught up passes, and a device on the other branch misses the entries in between until it next takes the whole list.
+- A rollback shows only while the cluster's list is behind the one that it is shown. Versions carry no hash of their history, so a fork that has caught up passes, and a device on the other branch misses the entries in between until it next takes the whole list. [Epochs](list-history.md) have closed that.
 - A device that has followed a trial restore stops the real origin, whose era is earlier. The two can't be told from an origin and its replacement.
 - A backup from before the oldest listed purge brings that film back.
 - If a site with an older list is heard first, a withdrawal that was lifted since comes back, and the title must be published again.

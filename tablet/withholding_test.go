@@ -294,6 +294,25 @@ func TestARestoredOriginOpensNothingThatTheTabletKnowsToBeWithheld(t *testing.T)
 	}
 }
 
+func TestAnOriginThatHasBeenRolledBackOpensNothingThatTheTabletKnowsToBeWithdrawn(t *testing.T) {
+	for _, changes := range []int{1, 5} {
+		inVirtualTime(t, func(t *testing.T) {
+			w := newWorld(t)
+			film := w.ladder(2, 4)
+			r := w.rider(withCellular(w))
+			lost, kept := w.withheld.Load().Branch(), w.withheld.Load().Branch()
+			lost.Withdraw(firstOf(film))
+			require.NoError(t, r.withheld.List.Take(lost.After(withheld.Version{})))
+			for range changes {
+				kept.Set()
+			}
+			w.withheld.Store(kept)
+			require.Equal(t, http.StatusNotFound, w.call(http.MethodGet, r.address()+TitlePath("film"), "").StatusCode)
+			require.Eventually(t, func() bool { return len(kept.Returns()) > 0 }, longEnough, 10*time.Millisecond, "the origin is not shown")
+		})
+	}
+}
+
 func TestAListThatIsBehindHoldsUpNoStart(t *testing.T) {
 	for name, entry := range closings() {
 		if name == "purged" {

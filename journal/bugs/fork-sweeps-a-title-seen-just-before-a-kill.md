@@ -19,12 +19,12 @@ The mirror writes each new version into a small file in `committed.new/` before 
 | Rewrite `committed` at once, beside the mirror | It leaves the same gap, only shorter |
 | Read Raft's log before a rejoin | It has transactions whose conditions failed, and those would raise the alarm in plain use |
 | Run etcd on the old files before a rejoin | They are often damaged, and etcd then ends the process |
-| Sync each note | Every look-up would wait for the syncs of a night's release |
+| Leave the notes unsynced | Tried first, to spare look-ups. An independent fault test then cut a node's power, and the last titles that it had listed were swept |
 
 ## Cost
 
-A small file for each commit. A disk that hangs holds up the mirror for a second, once. If the node loses power, and is not just killed, the notes since the healer's last turn may be lost.
+A small file and two syncs for each commit, for which that node's look-ups wait. A disk that hangs holds up the mirror for a second, once.
 
 ## Test
 
-`TestATitleSeenJustBeforeAKillIsSetAside` in internal/keep/origin.
+`TestATitleSeenJustBeforeAKillIsSetAside` in internal/keep/origin, and `TestANodeSyncsItsNoteOfATitleBeforeItListsThat` in test/disks.

@@ -17,7 +17,7 @@ the title is in if it is live with the same content and terms, and otherwise fai
 
 ## Test
 
-`TestAPausedPublisherUndoesNothing` and `TestAReleaseTakesATitleThatWasPurgedBeforeIt` in internal/publish.
+`TestAPausedPublisherUndoesNothing` and `TestAListThatIsRunAgainLeavesATakedownDown` in internal/publish.
 
 ## Cost
 

@@ -12,18 +12,19 @@ Only the bucket's count of changes can show that, and it lagged by 2 s.
 
 ## Fix
 
-A lone node with its own etcd writes the count before it answers a command. [An earlier form](salvage-takes-a-stopped-clusters-bucket.md) failed commands and overran the note's key. This one shares a write among commands, gives up after 2 s, and leaves enrolments out.
+A lone node with its own etcd writes the count before it answers a command. [An earlier form](salvage-takes-a-stopped-clusters-bucket.md) failed commands and overran the note's key. This one shares a write among commands.
 
 An independent test found that the node kept its highest count through a salvage, and wrote it under the new cluster's name, which ended every node. The count is now kept by cluster: `TestTheCountInTheBucketBeginsAnewWithEachCluster`.
 
-A purge or a revocation must not wait for a bucket that is full or away. So a change that the bucket never took is left to the devices: one that has heard it
-in [the list of what is withheld](../withheld-list.md) goes on enforcing it, and shows it to the node, which stops. That is `TestALoneNodeStopsOnceASiteShowsItTheChangeThatItsBucketRefused`.
-What is still open is a change that no device has heard, or that withholds nothing, such as a first publish. Then nothing outside the folder knows of it.
+A purge or a revocation must not wait for a bucket that is full or away. At first such a command was acknowledged all the same, and left to the devices that had heard it.
+It now takes effect, and is answered with 507: "in force, and not yet safe". A command for several titles goes on to the rest, since a purge may be what makes room.
+An enrolment waits for the note too. Those share at most one write a second, which is all that some buckets take to one key.
 
 ## Cost
 
-One write to the bucket for each command, on a lone node only.
+On a lone node only: one write to the bucket for each command, and up to a second for an enrolment. While the bucket fails, commands exit 1, a new token is not shown, and nobody can enrol.
 
 ## Test
 
-`TestALoneNodeNoticesThatItsFolderLacksItsLastChange`, and `TestKnownIssueALoneNodeForgetsAChangeThatItsBucketRefused`, in internal/keep/origin.
+`TestALoneNodeNoticesThatItsFolderLacksItsLastChange`, `TestALoneNodeAcknowledgesNothingThatItsBucketRefuses` and `TestEnrolmentsDoNotEachWriteTheBucketsNote` in internal/keep/origin.
+The last enrolled one after another, and counted on answers that came before the note. Its enrolments now overlap.

@@ -16,6 +16,8 @@ While the file lacks a purge, a spare copy is kept among the machine's temporary
 
 A power cut still loses it, and leaves the machine just as one that was off at the purge. Neighbours can't help, since a site has their addresses only from the origin. Tablets have no list of purges, and none is signed.
 
+Such a site [no longer confirms the change](site-confirms-what-it-has-not-saved.md), so the command names it.
+
 ## Cost
 
 At each purge, a small file in memory until the disk has it.

@@ -19,6 +19,8 @@ When a write fails or hangs, the signed list goes into the machine's folder for 
 A power cut still loses it. The machine's whole state is then that of one that lost power just before the revocation, so no rule can tell them apart. It could only refuse everybody after every unclean stop until it reaches the origin, and serving through a district's power cut is a promise.
 Refusing after a start on a disk that is still read-only was weighed too. Serving from such a disk is promised as well, and nearly all have missed nothing.
 
+Such a site [no longer confirms the change](site-confirms-what-it-has-not-saved.md), so the command names it.
+
 ## Test
 
 internal/revocation/spare_test.go, `TestWhatIsEnforcedWhileTheDiskHangsIsInTheSpareCopy`, and the move `killOnDeadDisk` of `TestCredentialsFollowTheirModel`.

@@ -16,3 +16,4 @@ A node now beats once before it serves. If that fails it serves anyway, since a 
 | A beat in every write | It would close what is left, but puts a second key into each transaction. Not tried |
 
 What is left, by reading: a copy of etcd taken after a node's last beat, in the last second of its run, can be made up for in the same way.
+That now takes `--trust-disk`, since [the other two no longer start by themselves](outside-etcd-goes-back-with-a-folder.md).

@@ -172,6 +172,29 @@ func TestAPurgeNamesARetiredSiteThatIsSilentUntilItIsRevoked(t *testing.T) {
 	})
 }
 
+func TestAPurgeThatNoLeaderConfirmsFails(t *testing.T) {
+	origintest.InVirtualTime(t, func(t *testing.T) {
+		r := &rig{t: t, Cluster: origintest.New(t, 3)}
+		for i := range r.Configs {
+			r.Configs[i].Mount = fleet.Config{}.Mount
+			r.Configs[i].WrapHandler = func(next http.Handler) http.Handler {
+				return http.HandlerFunc(func(w http.ResponseWriter, request *http.Request) {
+					if request.URL.Path == "/peer/v1/unconfirmed" {
+						panic(http.ErrAbortHandler)
+					}
+					next.ServeHTTP(w, request)
+				})
+			}
+		}
+		r.StartAll()
+		r.client = fleetapi.NewClient(r.Operator)
+		require.NoError(t, r.client.Register(t.Context(), []fleetapi.Site{{Name: "quay"}}))
+		status := r.await(func(s *fleetapi.Status) bool { return leaderOf(s) >= 0 })
+		_, err := r.Client(r.Credential("operator", "ana"), (leaderOf(&status)+1)%3).Unconfirmed(t.Context())
+		require.ErrorContains(t, err, "can't tell which access points have")
+	})
+}
+
 func TestAVersionThatTheOriginNeverHadConfirmsNothing(t *testing.T) {
 	origintest.InVirtualTime(t, func(t *testing.T) {
 		r := newOrigin(t, 1, fleet.Config{})

@@ -3,6 +3,8 @@ package withholdtest
 
 import (
 	"context"
+	"maps"
+	"math/rand/v2"
 	"slices"
 	"sync"
 
@@ -18,6 +20,7 @@ type Origin struct {
 	mu        sync.Mutex
 	authority *trust.Authority
 	version   withheld.Version
+	history   withheld.History
 	entries   map[withheld.Key]withheld.Entry
 	returns   []originapi.Return
 }
@@ -40,7 +43,16 @@ func (o *Origin) Restore(era uint32) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	o.version.Era, o.version.Revision = era, 0
+	o.version.Epoch, o.history = 0, nil
 	clear(o.entries)
+}
+
+// Branch gives a copy that has been started, and so makes its changes in an epoch of its own.
+func (o *Origin) Branch() *Origin {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	history := o.history.With(withheld.EpochStart{Epoch: withheld.Epoch(rand.Uint64()), From: o.version.Revision + 1})
+	return &Origin{authority: o.authority, version: o.version, history: history, entries: maps.Clone(o.entries)}
 }
 
 // Set makes one change, and gives it signed. It stamps the entries that have no Since.
@@ -53,6 +65,7 @@ func (o *Origin) Set(entries ...withheld.Entry) originapi.Parts {
 func (o *Origin) set(entries []withheld.Entry) originapi.Parts {
 	before := o.version
 	o.version.Revision++
+	o.version.Epoch = o.history.At(o.version.Revision)
 	for _, e := range entries {
 		e.Revision = o.version.Revision
 		if e.Since == (withheld.Stamp{}) {
@@ -103,7 +116,7 @@ func (o *Origin) after(has withheld.Version) originapi.Parts {
 			entries = append(entries, e)
 		}
 	}
-	return withhold.Sign(o.authority, after, o.version, nil, entries)
+	return withhold.Sign(o.authority, after, o.version, o.history, entries)
 }
 
 // Withheld is part of withhold.Server.
