@@ -105,7 +105,7 @@ func (n *node) awaitSites(ctx context.Context, version withheld.Version) ([]stri
 	waiting, cancel := context.WithTimeout(ctx, confirmWait)
 	defer cancel()
 	var names []string
-	for doubt := error(errNoLeader); ; wire.Progress(ctx) {
+	for doubt := errNoLeader; ; wire.Progress(ctx) {
 		found, err := n.askUnconfirmed(waiting, version)
 		if err == nil {
 			names, doubt = found.Names, nil

@@ -15,6 +15,7 @@ import (
 // diskTrust is the operator's word that the node's mark has not been rolled back. It holds for one start, as with the embedded etcd.
 type diskTrust struct {
 	path, word string
+	calls      *diskcall.Guard
 	used       admit.UsedTrust
 	// from is when it takes effect, or zero if it does not.
 	from      time.Time
@@ -22,9 +23,9 @@ type diskTrust struct {
 }
 
 func openTrust(c *Config) (t diskTrust, err error) {
-	t = diskTrust{path: c.Path + ".trust", word: c.TrustWord}
+	t = diskTrust{path: c.Path + ".trust", word: c.TrustWord, calls: diskcall.NewGuard(hangWait, 1)}
 	if !c.TrustDisk {
-		_ = os.Remove(t.path) // If it stays, the next flag needs a date.
+		_ = t.calls.Do(t.path, func() error { return os.Remove(t.path) }) // If it stays, the next flag needs a date.
 		return t, nil
 	}
 	saved, err := diskcall.ReadRequired(t.path)
@@ -54,5 +55,5 @@ func (t diskTrust) spend() error {
 	if err != nil {
 		return err
 	}
-	return durable.WriteFile(t.path, encoded, 0o600)
+	return t.calls.Do(t.path, func() error { return durable.WriteFile(t.path, encoded, 0o600) })
 }
