@@ -208,7 +208,7 @@ linters:
       # but for the files whose calls a guard or a timer covers,
       - {text: &disk 'diskcall\.Guard', linters: [forbidigo], path: '^(tablet/internal/(shelf/shelf|spool/spool)|internal/play/stockdir/(stockdir|listing))\.go$'}
       - {text: *disk, linters: [forbidigo], path: '^internal/offer/(agent/tables|disk/(disk|readonly)|manifestdir/dir)\.go$'}
-      - {text: *disk, linters: [forbidigo], path: '^internal/keep/(blob/(disk|erase|pack|put)|logbook/folder|origin/(committed|metrics|outline/folder|sidefiles|upstream/cache))\.go$'}
+      - {text: *disk, linters: [forbidigo], path: '^internal/keep/(blob/(disk|erase|pack|put)|logbook/folder|origin/(committed|metrics|outline/folder|outside/trust|sidefiles|upstream/cache))\.go$'}
       - {text: *disk, linters: [forbidigo], path: '^internal/api/(withhold/(earlier|files)|trust/follower)\.go$'}
       # those of a voter's metadata, where a request waits only for a majority,
       - {text: *disk, linters: [forbidigo], path: '^internal/keep/origin/(member/|outside/mark(file)?\.go$)'}

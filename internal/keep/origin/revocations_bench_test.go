@@ -3,6 +3,7 @@ package origin_test
 import (
 	"fmt"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
@@ -12,25 +13,28 @@ import (
 	"velmora.example/roadside.git/internal/keep/origin/origintest"
 )
 
-// BenchmarkRevocation has a lone node, which also signs and saves each revocation before it answers.
+// BenchmarkRevocation has lone nodes, which also sign and save each revocation before they answer. One has had none, and
+// one 60,000. They take turns, so that the machine's other work weighs on both alike.
 func BenchmarkRevocation(b *testing.B) {
-	c, revoked := origintest.Start(b, 1, nil), 0
-	next := func() originapi.Subject {
-		revoked++
-		return originapi.Subject{Role: trust.RoleTablet, Name: fmt.Sprint("bus-", revoked)}
+	fresh, worn := origintest.Start(b, 1, nil), origintest.Start(b, 1, nil)
+	revoke := func(c *origintest.Cluster, number int) error {
+		return c.Operator.Revoke(b.Context(), originapi.Subject{Role: trust.RoleTablet, Name: fmt.Sprint("bus-", number)})
 	}
-	for _, earlier := range []int{0, 60_000} {
-		var filling errgroup.Group
-		filling.SetLimit(16)
-		for revoked < earlier {
-			subject := next()
-			filling.Go(func() error { return c.Operator.Revoke(b.Context(), subject) })
+	const earlier = 60_000
+	var filling errgroup.Group
+	filling.SetLimit(16)
+	for number := range earlier {
+		filling.Go(func() error { return revoke(worn, number) })
+	}
+	require.NoError(b, filling.Wait())
+	var took [2]time.Duration
+	for number := earlier; b.Loop(); number++ {
+		for i, c := range []*origintest.Cluster{fresh, worn} {
+			began := time.Now()
+			require.NoError(b, revoke(c, number))
+			took[i] += time.Since(began)
 		}
-		require.NoError(b, filling.Wait())
-		b.Run(fmt.Sprint("after=", earlier), func(b *testing.B) {
-			for b.Loop() {
-				require.NoError(b, c.Operator.Revoke(b.Context(), next()))
-			}
-		})
 	}
+	b.ReportMetric(took[0].Seconds()*1000/float64(b.N), "first-ms")
+	b.ReportMetric(took[1].Seconds()*1000/float64(b.N), "later-ms")
 }
