@@ -154,7 +154,7 @@ linters:
           allow: [*base, *scenario, *media, *model, *api, *fetch, *play, velmora.example/roadside.git/tablet]
         # The tablet's parts are handed what they need. Seats and the server see the engine only through package playback.
         tablet-parts:
-          files: ["**/tablet/internal/{task,spool,shelf,edition,route,link,meter,withholding,settings,catalog}/**", "!$test"]
+          files: ["**/tablet/internal/{task,spool,shelf,outgoing,edition,route,link,meter,withholding,settings,catalog}/**", "!$test"]
           deny:
             - {pkg: velmora.example/roadside.git/tablet/internal/playback, desc: what all seats share knows no view}
             - {pkg: velmora.example/roadside.git/tablet/internal/seat, desc: what all seats share knows no seat}

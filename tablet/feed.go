@@ -144,6 +144,13 @@ func (f servedFeed) Take(ctx context.Context, index int32, p playback.Pace) ([]b
 			f.approach(r)
 			part, retry, ok = f.choose(r)
 		}
+		if ok && r.Memory != nil && !r.Memory.TryRoom(int64(f.Chunk(part).Size)) {
+			err = f.awaitMemory(ctx, r, part)
+			if err != nil && eng.life.Err() == nil {
+				return nil, part, err
+			}
+			continue
+		}
 		if ok {
 			b := f.read(part)
 			if b != nil {
@@ -164,6 +171,9 @@ func (f servedFeed) Take(ctx context.Context, index int32, p playback.Pace) ([]b
 		if eng.links.IsCapped() || eng.links.Origin == nil && r.IsHLSPlayer() { // Nothing wakes it when its chunk becomes overdue.
 			retry = min(retry, eng.now()+0.5)
 		}
+		if r.Memory != nil {
+			r.Memory.LeaveRoom()
+		}
 		r.waited = true
 		err = f.await(ctx, retry)
 		if err != nil && eng.life.Err() == nil {
@@ -171,6 +181,22 @@ func (f servedFeed) Take(ctx context.Context, index int32, p playback.Pace) ([]b
 		}
 	}
 	return f.lastWord(r)
+}
+
+// awaitMemory gives up the lock meanwhile, so the chunk must then be chosen again.
+func (f *feed) awaitMemory(ctx context.Context, r *request, part fetch.Part) error {
+	eng, size := f.view.engine, int64(f.Chunk(part).Size)
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(eng.life, cancel)()
+	r.waited = true
+	eng.mu.Unlock()
+	defer eng.mu.Lock()
+	err := r.Memory.AwaitRoom(ctx, size)
+	if err != nil {
+		return fmt.Errorf("other players have all the memory for chunks: %w: %w", spool.ErrUnavailable, err)
+	}
+	return nil
 }
 
 // lastWord gives an HLS player a chunk that was only being held back when the tablet stopped. mpv would skip it.

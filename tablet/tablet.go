@@ -21,6 +21,7 @@ import (
 	"velmora.example/roadside.git/tablet/internal/edition"
 	"velmora.example/roadside.git/tablet/internal/link"
 	"velmora.example/roadside.git/tablet/internal/meter"
+	"velmora.example/roadside.git/tablet/internal/outgoing"
 	"velmora.example/roadside.git/tablet/internal/route"
 	"velmora.example/roadside.git/tablet/internal/seat"
 	"velmora.example/roadside.git/tablet/internal/server"
@@ -133,6 +134,7 @@ func (t *Tablet) makeServer(cfg Config) error {
 	t.server, err = server.New(server.Config{
 		AllowOrigins: cfg.AllowOrigins, Translations: cfg.Translations, Life: t.tasks.Life, Seats: t.seats, Operators: cfg.Operators, Titles: t.catalog,
 		Links: t.links, Router: t, Licence: drm.Obtain, Metrics: collector{t.engine, t.seats}, Ready: t.ready, Refused: t.meters.Reporter.CountRefusal,
+		Room: outgoing.NewRoom(outgoing.Memory, cfg.Spool),
 	})
 	return err
 }

@@ -74,14 +74,16 @@ func limitsWithin(descriptors uint64) Limits {
 	}
 }
 
-// PlayerLimits are for players and browsers on the same machine, which open about six connections
-// each. A paused player stops reading in mid-chunk and expects the rest later, so it is cut off
-// only after a night, or when its room is needed.
+// PlayerLimits are for players and browsers on the same machine, or a busload behind a proxy there, which open about six
+// connections each. Every connection has room for a request. A paused player stops reading in mid-chunk and expects
+// the rest later, so it is cut off only after a night.
 func PlayerLimits() Limits {
-	return Limits{Connections: 256, Requests: 128, Memory: 256 << 20, Stall: 12 * time.Hour}
+	return Limits{Connections: 1024, Requests: 1024, Memory: 256 << 20, Stall: 12 * time.Hour}
 }
 
 // PassengerLimits are for a busload of phones. One that leaves says nothing, so what it holds is freed sooner.
 func PassengerLimits() Limits {
-	return Limits{Connections: 1024, Requests: 512, Memory: 256 << 20, Stall: time.Hour}
+	limits := PlayerLimits()
+	limits.Stall = time.Hour
+	return limits
 }

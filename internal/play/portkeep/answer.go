@@ -7,6 +7,7 @@ import (
 	"math"
 	"net"
 	"net/http"
+	"os"
 	"time"
 
 	"velmora.example/roadside.git/internal/base/pause"
@@ -52,15 +53,37 @@ func Amend(r *http.Request) {
 func Attach(r *http.Request, b []byte) {
 	c := connOf(r)
 	if c != nil {
-		warn(c.attach(b))
+		warn(c.attach(func(k *keeper) error { return k.attach(c.id, b) }))
+	}
+}
+
+// AttachFile is Attach for bytes in a file that will not change. The caller may close it.
+func AttachFile(r *http.Request, file *os.File) {
+	c := connOf(r)
+	if c != nil {
+		warn(c.attach(func(k *keeper) error { return k.attachFile(c.id, file) }))
 	}
 }
 
 // Attached gives what was attached to a resumed answer, or nil. It gives that only once.
 func Attached(r *http.Request) (b []byte) {
 	if IsResumed(r) {
-		resumed := connOf(r).resumed
-		b, resumed.attached = resumed.attached, nil
+		b = readAttached(connOf(r).resumed.attached)
+	}
+	return b
+}
+
+// readAttached closes the file. It gives nil for none, or for one that is closed or can't be read.
+func readAttached(file *os.File) []byte {
+	defer file.Close()
+	info, err := file.Stat()
+	if err != nil {
+		return nil
+	}
+	b := make([]byte, info.Size())
+	_, err = file.ReadAt(b, 0)
+	if err != nil {
+		return nil
 	}
 	return b
 }

@@ -7,6 +7,7 @@ import (
 	"net"
 	"net/http"
 	"net/http/httputil"
+	"os"
 	"slices"
 	"sync"
 	"syscall"
@@ -41,7 +42,7 @@ type conn struct {
 // A resumption is an answer that the last program began.
 type resumption struct {
 	unread   *bytes.Reader
-	attached []byte
+	attached *os.File
 	// begun is set if the client has had some of a header.
 	begun bool
 	// owed is the end of that header, if the client lacks it.
@@ -102,14 +103,14 @@ func (c *conn) entrust() error {
 	return k.hold(c.id, c.socket, c.answer)
 }
 
-func (c *conn) attach(b []byte) error {
+func (c *conn) attach(by func(*keeper) error) error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	k := c.port.keeper.Load()
 	if k == nil || c.state != kept {
 		return nil
 	}
-	return k.attach(c.id, b)
+	return by(k)
 }
 
 // noteFirstRequest tells the keeper of it while it is still in the socket. Only a GET that has come whole can be put again.
@@ -203,6 +204,9 @@ func (c *conn) Read(b []byte) (int, error) {
 func (c *conn) Close() error {
 	if !c.port.isLeaving() {
 		c.releaseIf(unanswered, ending)
+	}
+	if c.resumed != nil {
+		_ = c.resumed.attached.Close() // There may be none, or it has been read.
 	}
 	return c.Conn.Close()
 }

@@ -5,6 +5,7 @@ package portkeep
 import (
 	"errors"
 	"net"
+	"os"
 	"syscall"
 )
 
@@ -25,6 +26,7 @@ func discardUnread(syscall.Conn)                {}
 func (*keeper) accept(uint64) (net.Conn, error)         { return nil, errNeedsLinux }
 func (*keeper) hold(uint64, syscall.Conn, answer) error { return errNeedsLinux }
 func (*keeper) attach(uint64, []byte) error             { return errNeedsLinux }
+func (*keeper) attachFile(uint64, *os.File) error       { return errNeedsLinux }
 func (*keeper) drop(uint64)                             {}
 func (*keeper) hasEnded() bool                          { return false }
 func (*keeper) leave()                                  {}

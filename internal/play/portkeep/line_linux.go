@@ -46,12 +46,12 @@ func inherit(address string) (*keeper, net.Listener, []unfinished, error) {
 	k.patience = handOverWithin
 	var answers []unfinished
 	for id, a := range held {
-		attached := readMemoryFile(a.attached)
 		conn, err := k.clientOn(id, a.socket)
 		if err != nil {
+			a.attached.Close()
 			continue
 		}
-		answers = append(answers, unfinished{a.answer, id, conn, attached})
+		answers = append(answers, unfinished{a.answer, id, conn, a.attached})
 	}
 	return k, listener, answers, nil
 }
@@ -123,6 +123,10 @@ func (k *keeper) attach(id uint64, b []byte) error {
 		return err
 	}
 	defer file.Close()
+	return k.attachFile(id, file)
+}
+
+func (k *keeper) attachFile(id uint64, file *os.File) error {
 	return k.tell(message{id, answer{bodyAt: toAttach}}, file)
 }
 
@@ -169,19 +173,4 @@ func newMemoryFile(b []byte) (*os.File, error) {
 		return nil, errors.Join(err, file.Close())
 	}
 	return file, nil
-}
-
-// readMemoryFile closes the file. It gives nil for none, or for one that can't be read.
-func readMemoryFile(file *os.File) []byte {
-	defer file.Close()
-	info, err := file.Stat()
-	if err != nil {
-		return nil
-	}
-	b := make([]byte, info.Size())
-	_, err = file.ReadAt(b, 0)
-	if err != nil {
-		return nil
-	}
-	return b
 }

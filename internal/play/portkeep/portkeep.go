@@ -15,6 +15,7 @@ import (
 	"errors"
 	"log/slog"
 	"net"
+	"os"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -47,7 +48,7 @@ type unfinished struct {
 	answer
 	id       uint64
 	conn     net.Conn
-	attached []byte
+	attached *os.File
 }
 
 // Listen opens a port, or takes it over from its keeper. A new port gets a keeper with its first client.

@@ -1,6 +1,7 @@
 package playback
 
 import (
+	"context"
 	"errors"
 
 	"velmora.example/roadside.git/internal/fetch"
@@ -16,6 +17,15 @@ type Pace struct {
 	Counted bool
 	// Only is the rung that the chunk must be in, or nil.
 	Only *fetch.Part
+	// Memory, if set, must have room for the chunk before that is read.
+	Memory Memory
+}
+
+// A Memory is a request's part of that for chunks. Room that it has already is enough for a chunk that fits in it.
+type Memory interface {
+	TryRoom(size int64) bool
+	AwaitRoom(ctx context.Context, size int64) error
+	LeaveRoom()
 }
 
 // IsHLSPlayer reports any player but a caller of the Go API.

@@ -1,9 +1,12 @@
 package server
 
 import (
+	"bytes"
 	"cmp"
+	"context"
 	"io"
 	"net/http"
+	"os"
 	"path"
 	"slices"
 	"sort"
@@ -48,16 +51,16 @@ func serveFile(w http.ResponseWriter, r *http.Request, view *hlsView, file *titl
 		answer.body = view.bodyOf(file)
 	}
 	wholeBody := len(file.Parts) == 1 && isForWhole(r)
-	content := &fileReader{parts: file.Parts, loaded: -1, chunk: func(p title.Part) ([]byte, error) {
-		err := wire.Hold(r.Context(), view.edition.PartSize(p))
+	content := &fileReader{parts: file.Parts, loaded: -1, chunk: func(p title.Part) (*io.SectionReader, error) {
+		view.parcel.Empty()
+		if isPreview {
+			return view.preview(r.Context(), p)
+		}
+		b, _, err := answer.await(view.feed(int(p.Track)), p.Index, wholeBody)
 		if err != nil {
 			return nil, err
 		}
-		if isPreview {
-			return view.Preview(r.Context(), p)
-		}
-		b, _, err := answer.await(view.feed(int(p.Track)), p.Index, wholeBody)
-		return b, err
+		return answer.pack(b), nil
 	}}
 	if answer.body != nil && r.Method != http.MethodHead && !wholeBody {
 		content.parts = slices.Concat(fillerParts(view.feed(int(file.Parts[0].Track)), file.Parts[0].Index, answer.body), file.Parts)
@@ -70,6 +73,18 @@ func serveFile(w http.ResponseWriter, r *http.Request, view *hlsView, file *titl
 	w.Header().Set("Content-Type", contentTypeOf(file.Path))
 	http.ServeContent(answer, r, "", time.Time{}, io.NewSectionReader(content, 0, size))
 	return answer.end(content.err)
+}
+
+func (v *hlsView) preview(ctx context.Context, p title.Part) (*io.SectionReader, error) {
+	err := v.parcel.AwaitRoom(ctx, v.edition.PartSize(p))
+	if err != nil {
+		return nil, err
+	}
+	b, err := v.Preview(ctx, p)
+	if err != nil {
+		return nil, err
+	}
+	return v.parcel.Fill(b, func([]byte) {}, func(*os.File) {}), nil
 }
 
 // bodyOf gives nil unless the file is one chunk that may get filler.
@@ -94,10 +109,10 @@ func fillerParts(f *hlsFeed, index int32, b *seat.Body) []title.Part {
 type fileReader struct {
 	parts []title.Part
 	ends  []int64
-	chunk func(title.Part) ([]byte, error)
+	chunk func(title.Part) (*io.SectionReader, error)
 
 	loaded int
-	bytes  []byte
+	part   *io.SectionReader
 	err    error
 }
 
@@ -106,12 +121,17 @@ type fileReader struct {
 func (f *fileReader) ReadAt(into []byte, offset int64) (int, error) {
 	i := sort.Search(len(f.ends), func(i int) bool { return f.ends[i] > offset })
 	if i != f.loaded {
-		if f.bytes, f.loaded = f.parts[i].Inline, i; len(f.bytes) == 0 {
-			f.bytes, f.err = f.chunk(f.parts[i])
+		inline := f.parts[i].Inline
+		f.part, f.loaded = io.NewSectionReader(bytes.NewReader(inline), 0, int64(len(inline))), i
+		if len(inline) == 0 {
+			f.part, f.err = f.chunk(f.parts[i])
 		}
 	}
 	if f.err != nil {
 		return 0, f.err
 	}
-	return copy(into, f.bytes[int64(len(f.bytes))-(f.ends[i]-offset):]), nil
+	left := f.ends[i] - offset
+	n, err := f.part.ReadAt(into[:min(int64(len(into)), left)], f.part.Size()-left)
+	f.err = err
+	return n, err
 }

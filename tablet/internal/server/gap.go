@@ -73,6 +73,7 @@ func (w *reply) outwait(f *hlsFeed, index int32) (b []byte, part fetch.Part, err
 			return b, part, err
 		}
 		slog.Warn("a player is still waiting", "error", err)
+		f.view.parcel.LeaveRoom()
 		if !timedOut {
 			pause.For(whole, retry)
 			retry = min(2*retry, f.view.chunkTimeout)

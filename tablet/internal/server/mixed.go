@@ -7,7 +7,6 @@ import (
 	"strings"
 
 	"velmora.example/roadside.git/internal/api/wire"
-	"velmora.example/roadside.git/internal/fetch"
 	"velmora.example/roadside.git/internal/media/display"
 	"velmora.example/roadside.git/internal/media/mix"
 	"velmora.example/roadside.git/tablet/internal/edition"
@@ -100,9 +99,8 @@ func serveMixedChunk(w http.ResponseWriter, r *http.Request, view *hlsView, vari
 	if err != nil {
 		return wire.Errorf(http.StatusNotFound, "%v", err)
 	}
-	err = wire.Hold(r.Context(), int64(f.Chunk(fetch.Part{Index: index}).Size))
-	if err != nil || r.Method == http.MethodHead {
-		return err
+	if r.Method == http.MethodHead {
+		return nil
 	}
 	shown := view.shownTo(r)
 	answer := newReply(w, r, shown.HasChoice())
@@ -119,7 +117,7 @@ func serveMixedChunk(w http.ResponseWriter, r *http.Request, view *hlsView, vari
 		answer.noteBegun(f.Tracks()[handed.Rung], b)
 	}
 	if err == nil {
-		send(answer, b)
+		err = answer.sendWhole(answer.pack(b))
 	}
 	return answer.end(err)
 }

@@ -18,6 +18,7 @@ func (s *Server) Guarded(next http.Handler) wire.Handler { return s.origins.guar
 // AnswerOf gives the waits of one answer that has several of a track's chunks.
 func (s *Server) AnswerOf(w http.ResponseWriter, r *http.Request, view *seat.View, track int) (await func(index int32) error) {
 	answer, f := newReply(w, r, false), s.serving(view).feed(track)
+	f.view.parcel = s.cfg.Room.Parcel(view)
 	return func(index int32) error {
 		_, _, err := answer.await(f, index, false)
 		return err

@@ -4,8 +4,11 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"io"
 	"log/slog"
 	"net/http"
+	"os"
+	"strconv"
 	"sync"
 	"time"
 
@@ -58,9 +61,6 @@ type reply struct {
 	// chunks is how many the answer has had for ffmpeg.
 	chunks int
 
-	// inHand is the chunk that it is sending, whose bytes go back to the shelf afterwards.
-	inHand []byte
-
 	status int
 	sent   bool
 	// resets is set if the connection ends with a reset, unless the answer is finished.
@@ -82,7 +82,6 @@ func newReply(w http.ResponseWriter, r *http.Request, playerChooses bool) *reply
 // await waits for a chunk, which Write then sends at the right pace. wholeBody says that the answer is that chunk alone.
 func (w *reply) await(f *hlsFeed, index int32, wholeBody bool) ([]byte, fetch.Part, error) {
 	asked := time.Now()
-	w.putDown()
 	w.feed, w.index = f, index
 	if isBrowser(w.request) && (w.playerChooses || w.Header().Get("Content-Type") == typeMP4) {
 		f.ExpectProbes()
@@ -107,17 +106,24 @@ func (w *reply) await(f *hlsFeed, index int32, wholeBody bool) ([]byte, fetch.Pa
 	if wholeBody {
 		w.finishFiller()
 	}
-	w.inHand, w.bytesLeft = b, len(b)
+	w.bytesLeft = len(b)
 	w.timeLeft = w.paceOf(f, part, asked)
 	return b, part, nil
 }
 
-// putDown ends the use of the bytes that await gave last.
-func (w *reply) putDown() {
-	if w.inHand != nil {
-		w.feed.Reuse(w.inHand)
-		w.inHand = nil
+// pack takes over the chunk that await has given, as it is to be sent. The caller must keep none of it, or the room could not free its memory.
+func (w *reply) pack(b []byte) *io.SectionReader {
+	return w.feed.view.parcel.Fill(b, w.feed.Reuse, func(file *os.File) { portkeep.AttachFile(w.request, file) })
+}
+
+// sendWhole sends a chunk that is the whole body.
+func (w *reply) sendWhole(chunk *io.SectionReader) error {
+	w.Header().Set("Content-Length", strconv.FormatInt(chunk.Size(), 10))
+	_, err := io.CopyBuffer(w, chunk, make([]byte, SendPiece))
+	if w.isBroken { // The player has gone.
+		return nil
 	}
+	return err
 }
 
 // serve waits for a chunk, and then ends what kept the player waiting.
@@ -145,6 +151,7 @@ func (w *reply) play(ctx context.Context, f *hlsFeed, index int32, p playback.Pa
 			f.view.Watch().Attend(wire.Linger(w.request), &f.view.edition.Tracks[f.Tracks()[0]])
 		}
 	}
+	p.Memory = f.view.parcel
 	if w.body == nil {
 		return playback.Play(ctx, f.Feed, index, p, w.asked)
 	}
@@ -308,7 +315,6 @@ func (w *reply) endWhole() {
 
 // end finishes the answer, or tells the player why it can't be.
 func (w *reply) end(failure error) error {
-	w.putDown()
 	switch {
 	case failure == nil:
 		w.endWhole()

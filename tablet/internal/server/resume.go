@@ -62,6 +62,9 @@ func (w *reply) carried(f *hlsFeed, index int32) ([]byte, fetch.Part) {
 	if w.body != nil {
 		part, _ = w.body.Part()
 	}
+	if f.view.parcel.AwaitRoom(w.request.Context(), int64(f.Chunk(part).Size)) != nil {
+		return nil, part
+	}
 	b := portkeep.Attached(w.request)
 	if f.Chunk(part).Verify(b) != nil {
 		return nil, part
@@ -86,6 +89,7 @@ func (w *reply) noteSent() {
 	written, isKnown := portkeep.Written(w.request)
 	if isKnown && w.framing() != nil && w.Header().Get("Content-Length") == "" {
 		w.amend(sentHeader, strconv.FormatUint(written, 10))
+		portkeep.Attach(w.request, nil) // A paused player may leave the end unread for hours.
 	}
 }
 
@@ -133,7 +137,10 @@ func (w *reply) finish(f *hlsFeed, index int32) error {
 	if err != nil {
 		return err
 	}
-	b := f.ReadHeld(part)
+	var b []byte
+	if f.view.parcel.TryRoom(int64(f.Chunk(part).Size)) {
+		b = f.ReadHeld(part)
+	}
 	if b == nil {
 		if AsksOnce(w.request) {
 			f.TakePlace(index)
@@ -150,8 +157,7 @@ func (w *reply) finish(f *hlsFeed, index int32) error {
 		return errors.New("the chunk was begun in another form before the restart")
 	}
 	w.finishFiller()
-	send(w, b)
-	return nil
+	return w.sendWhole(w.pack(b))
 }
 
 // keeping has the next tablet finish what a restart cuts short, for a player that would not ask again.

@@ -24,6 +24,7 @@ import (
 	"velmora.example/roadside.git/internal/play/passenger"
 	"velmora.example/roadside.git/tablet/internal/catalog"
 	"velmora.example/roadside.git/tablet/internal/meter"
+	"velmora.example/roadside.git/tablet/internal/outgoing"
 	"velmora.example/roadside.git/tablet/internal/playback"
 	"velmora.example/roadside.git/tablet/internal/route"
 	"velmora.example/roadside.git/tablet/internal/seat"
@@ -64,6 +65,8 @@ type Config struct {
 	Titles Titles
 	Links  Links
 	Router Router
+	// Room has the memory for chunks that are being sent.
+	Room *outgoing.Room
 	// Licence passes on a request for a DRM licence.
 	Licence func(context.Context, licence.Request) (licence.Answer, error)
 	// Refused counts a request for a title or a chunk that has ended in an error.
@@ -148,7 +151,8 @@ func (s *Server) serveView(w http.ResponseWriter, r *http.Request, own *seat.Sea
 	}
 	defer done()
 	view := s.serving(found)
-	view.awaitTurn = awaitTurn
+	view.awaitTurn, view.parcel = awaitTurn, s.parcelFor(own, found)
+	defer view.parcel.Empty()
 	name := r.URL.Query().Get(mixedKey)
 	if name != "" {
 		return serveMixed(w, r, view, name)
@@ -158,6 +162,14 @@ func (s *Server) serveView(w http.ResponseWriter, r *http.Request, own *seat.Sea
 		return wire.Errorf(http.StatusNotFound, "%q has no file %q", view.edition.Name, r.PathValue("path"))
 	}
 	return serveFile(w, r, view, forPlayers(view.edition.Manifest, file, view.Verbatim))
+}
+
+// parcelFor gives each passenger a share of the room. The operator's seat may have many players, so each of its views has one.
+func (s *Server) parcelFor(own *seat.Seat, view *seat.View) *outgoing.Parcel {
+	if own == s.cfg.Seats.Own {
+		return s.cfg.Room.Parcel(view)
+	}
+	return s.cfg.Room.Parcel(own)
 }
 
 // A player that begins its view with reportsKey says what it has shown.

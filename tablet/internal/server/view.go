@@ -8,6 +8,7 @@ import (
 	"velmora.example/roadside.git/internal/api/wire"
 	"velmora.example/roadside.git/internal/media/mix"
 	"velmora.example/roadside.git/tablet/internal/edition"
+	"velmora.example/roadside.git/tablet/internal/outgoing"
 	"velmora.example/roadside.git/tablet/internal/playback"
 	"velmora.example/roadside.git/tablet/internal/seat"
 )
@@ -21,6 +22,8 @@ type hlsView struct {
 	chunkTimeout, ffmpegTimeout time.Duration
 	// awaitTurn is nil if the seat has its turn to play.
 	awaitTurn func(context.Context) error
+	// parcel has the chunk that the request is being sent.
+	parcel *outgoing.Parcel
 }
 
 // refusePurged is for an answer with no chunk in it, such as a playlist, a key or an init section. A feed refuses the others.
@@ -32,7 +35,7 @@ func (v *hlsView) refusePurged() error {
 }
 
 func (s *Server) serving(view *seat.View) *hlsView {
-	return &hlsView{view, view.Edition(), s.cfg.Links, s.ChunkTimeout, s.FfmpegTimeout, nil}
+	return &hlsView{View: view, edition: view.Edition(), links: s.cfg.Links, chunkTimeout: s.ChunkTimeout, ffmpegTimeout: s.FfmpegTimeout}
 }
 
 // An hlsFeed is one of such a view's feeds.
