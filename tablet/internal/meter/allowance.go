@@ -44,6 +44,8 @@ type Allowance struct {
 	filed, asRead viewing.Bytes
 	// unsaved is why the last write failed.
 	unsaved error
+	// sockets are the open connections that a kernel takes bytes in for.
+	sockets map[*meteredConn]struct{}
 }
 
 // ErrCellularCap means that the month's cellular bytes are spent.
@@ -51,7 +53,7 @@ var ErrCellularCap = errors.New("the tablet has reached its monthly cap on cellu
 
 func newAllowance(store *spool.Store, own int64) *Allowance {
 	save := func(months viewing.Bytes) error { return store.Keep(CellularFile, months) }
-	return &Allowance{own: own, limit: own, untold: viewing.Bytes{}, save: save}
+	return &Allowance{own: own, limit: own, untold: viewing.Bytes{}, sockets: map[*meteredConn]struct{}{}, save: save}
 }
 
 // recall reads the file. caughtUp adds what a kill has kept from it.
@@ -171,7 +173,9 @@ func (a *Allowance) book(count func() viewing.Bytes) {
 	if months == nil {
 		return
 	}
+	stop := a.watchUnread()
 	err := a.save(months)
+	stop()
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	a.unsaved = err

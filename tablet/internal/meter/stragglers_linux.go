@@ -40,11 +40,7 @@ func closeCounting(conn net.Conn, count func(bytes int)) error {
 	info, notTCP := unix.GetsockoptTCPInfo(socket, unix.IPPROTO_TCP, unix.TCP_INFO)
 	before := dropsOf(socket)
 	isDeaf := notTCP == nil && deafen(socket) == nil
-	unread, _ := unix.IoctlGetInt(socket, unix.SIOCINQ) // It is 0 for a connection that has failed.
-	if notTCP == nil {
-		unread += behindLosses(socket, info, unread)
-	}
-	count(unread)
+	count(unreadIn(socket))
 	if !isDeaf {
 		_ = unix.Close(socket)
 		return err
@@ -52,6 +48,21 @@ func closeCounting(conn net.Conn, count func(bytes int)) error {
 	_ = unix.Shutdown(socket, unix.SHUT_WR) // The sender hears of the end now. It fails if the connection has.
 	go countStragglers(socket, before, func(segments uint32) { count(int(segments * info.Rcv_mss)) })
 	return err
+}
+
+// unreadOn gives the bytes that have come on a connection, and have not been read.
+func unreadOn(conn net.Conn) (bytes int) {
+	link.OnSocket(conn, func(socket int) { bytes = unreadIn(socket) })
+	return bytes
+}
+
+func unreadIn(socket int) int {
+	unread, _ := unix.IoctlGetInt(socket, unix.SIOCINQ) // It is 0 for a connection that has failed.
+	info, notTCP := unix.GetsockoptTCPInfo(socket, unix.IPPROTO_TCP, unix.TCP_INFO)
+	if notTCP != nil {
+		return unread
+	}
+	return unread + behindLosses(socket, info, unread)
 }
 
 // behindLosses gives the bytes that wait for a lost segment, beyond those that could be read. The kernel doesn't count them, so

@@ -5,15 +5,18 @@ import (
 	"context"
 	"io"
 	"net"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
 	"velmora.example/roadside.git/internal/api/link"
+	"velmora.example/roadside.git/internal/model/viewing"
 )
 
 // A proxy in the network would otherwise go on fetching the dropped chunk, ahead of the one that the player waits for.
@@ -78,4 +81,46 @@ func TestBytesBehindALostSegmentAreCountedAtAClose(t *testing.T) {
 	var first atomic.Int64
 	require.NoError(t, closeCounting(near, func(bytes int) { first.CompareAndSwap(0, int64(bytes)) }))
 	require.InDelta(t, behind*segment, first.Load(), segment)
+}
+
+func TestTheCapHoldsWhileItsCountIsBeingSaved(t *testing.T) {
+	t.Parallel()
+	const limit, step = 20_000, 1000
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	defer listener.Close()
+	a, synced := newAllowance(nil, limit), make(chan struct{})
+	a.months = viewing.Bytes{}
+	a.TurnMonth(time.Now(), time.Time{})
+	a.save = func(viewing.Bytes) error {
+		<-synced
+		return nil
+	}
+	var readers sync.WaitGroup
+	defer readers.Wait()
+	defer close(synced)
+
+	var senders []net.Conn
+	for range 2 { // Neither reaches the cap by itself.
+		near, err := a.Around(new(net.Dialer).DialContext)(t.Context(), "tcp", listener.Addr().String())
+		require.NoError(t, err)
+		far, err := listener.Accept()
+		require.NoError(t, err)
+		defer far.Close()
+		senders = append(senders, far)
+		readers.Go(func() {
+			defer near.Close()
+			_, err := io.CopyBuffer(struct{ io.Writer }{io.Discard}, near, make([]byte, step))
+			assert.ErrorIs(t, err, ErrCellularCap)
+		})
+	}
+	for _, far := range senders {
+		_, err = far.Write(make([]byte, limit/2+step))
+		require.NoError(t, err)
+	}
+	for _, far := range senders {
+		require.NoError(t, far.SetReadDeadline(time.Now().Add(20*time.Second)))
+		_, err = far.Read(make([]byte, 1))
+		require.ErrorIs(t, err, io.EOF, "the kernel would take in all that it is sent")
+	}
 }
