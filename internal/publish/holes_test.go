@@ -1,6 +1,7 @@
 package publish
 
 import (
+	"bytes"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -150,4 +151,18 @@ func TestAHoleIsRefusedWhereTheKeyIsOnAnotherServer(t *testing.T) {
 	}
 	require.NoError(t, readIndex(t, f))
 	require.ErrorContains(t, readIndex(t, f.withHole("0.ts", 512)), "hole of zeros")
+}
+
+func TestAHoleIsFoundInATrackThatFollowsAnothersData(t *testing.T) {
+	t.Parallel()
+	const soundFirst = "-f lavfi -i sine=d=4 " + noisyPicture + "-map 0 -map 1 -t 4 -c:v libx264 -preset ultrafast -qp 10 -movflags empty_moov+omit_tfhd_offset -frag_duration 9000000 all.mp4"
+	b := []byte(packaged(t, soundFirst)["all.mp4"])
+	at := bytes.Index(b, []byte("moof")) - 4
+	init, err := container.ReadInit(b[:at])
+	require.NoError(t, err)
+	_, err = container.Inspect(b[at:], init)
+	require.NoError(t, err)
+	clear(b[len(b)-5000:][:1024])
+	_, err = container.Inspect(b[at:], init)
+	require.ErrorContains(t, err, "hole of zeros")
 }

@@ -36,4 +36,4 @@ holes_test.go in internal/publish. It also has silence and a still picture at hi
 
 ## What is left
 
-A hole within one frame of lossy sound, or one that ends just where a unit ends, as in video files. One in the low byte of 24-bit ALAC, which nobody hears. Samples whose place a fragment doesn't give by itself, thumbnails, and interstitials that are plain files are not searched.
+A hole within one frame of lossy sound, or one that ends just where a unit ends, as in video files. One in the low byte of 24-bit ALAC, which nobody hears. Samples that are addressed from outside their segment, thumbnails, and interstitials that are plain files are not searched.

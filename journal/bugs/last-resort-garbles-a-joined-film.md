@@ -34,3 +34,8 @@ Of the nine with one rendition in fMP4, four failed before. `TestRestatingGivesO
 ## Cost
 
 Reading a chunk of MPEG-TS at `publish` takes 9.9 to 10.5 ms for 8.5 to 9.0 (`BenchmarkReadPackets`, three runs in turn on a busy machine).
+
+## What is left
+
+A title that release 6 or an earlier one has mixed, though its chunks need earlier ones' sets, is still garbled from there on. No tablet can tell that from one chunk. `publish --new-version` mends it. Such a package also fails in any player after a seek, so it is unlikely to be in a catalogue.
+The origin could examine every fMP4 ladder again. That reads most of the catalogue and amends most manifests, and has not been tried.

@@ -28,7 +28,12 @@ type fragments struct {
 	tracks  map[uint64]track
 	facts   Facts
 	seconds map[uint64]float64 // by track
+	// dataEnd is where the last run's samples end, or unplaced.
+	dataEnd int
 }
+
+// unplaced is an offset that counts from somewhere that the segment alone doesn't show.
+const unplaced = -1
 
 func inspectFragments(b []byte, init Init) (Facts, error) {
 	boxes, err := readBoxes(b)
@@ -52,8 +57,9 @@ func inspectFragments(b []byte, init Init) (Facts, error) {
 		if x.name != "moof" {
 			continue
 		}
-		for i, traf := range all(x.body, "traf") {
-			if err := r.readTrack(traf, x.at, i == 0); err != nil {
+		r.dataEnd = x.at
+		for _, traf := range all(x.body, "traf") {
+			if err := r.readTrack(traf, x.at); err != nil {
 				return Facts{}, err
 			}
 		}
@@ -90,14 +96,19 @@ func readTrackHeader(traf []byte, tracks map[uint64]track) (trackHeader, error) 
 	return trackHeader{t, id, f.flags}, nil
 }
 
-func (r *fragments) readTrack(traf []byte, moofAt int, first bool) error {
+func (r *fragments) readTrack(traf []byte, moofAt int) error {
 	header, err := readTrackHeader(traf, r.tracks)
 	if err != nil {
 		return err
 	}
 	t, id := header.track, header.id
-	// Otherwise offsets count from somewhere that the segment alone doesn't show.
-	locatable := header.flags&hasBaseOffset == 0 && (first || header.flags&baseIsMoof != 0)
+	switch {
+	case header.flags&hasBaseOffset != 0:
+		r.dataEnd = unplaced
+	case header.flags&baseIsMoof != 0:
+		r.dataEnd = moofAt
+	}
+	base := r.dataEnd
 
 	if tfdt := find(traf, "tfdt"); tfdt != nil {
 		start := float64(int64(fullBox(tfdt).time())) / float64(t.timescale)
@@ -117,10 +128,18 @@ func (r *fragments) readTrack(traf []byte, moofAt int, first bool) error {
 			r.facts.Picture = r.facts.Picture || t.handler == "vide"
 			r.facts.Sound = r.facts.Sound || t.handler == "soun"
 		}
-		if locatable && offset > 0 {
-			if err := t.checkSamples(from(r.segment, moofAt+offset), samples); err != nil {
-				return err
-			}
+		if base != unplaced && fullBox(trun).flags&hasDataOffset != 0 {
+			r.dataEnd = base + offset
+		}
+		if r.dataEnd <= moofAt {
+			r.dataEnd = unplaced
+			continue
+		}
+		if err := t.checkSamples(from(r.segment, r.dataEnd), samples); err != nil {
+			return err
+		}
+		for _, s := range samples {
+			r.dataEnd += int(s.size)
 		}
 	}
 	return nil

@@ -38,3 +38,27 @@ func TestKnownIssueAHoleWithinAVorbisPacketPasses(t *testing.T) {
 	_, err = lengthOf(t, "a.mp4", b, Options{})
 	known.Bug(t, err != nil, "it is published with a garbled packet")
 }
+
+func TestKnownIssueUntaggedH264TakesTheRangeOfThePartBefore(t *testing.T) {
+	t.Parallel()
+	const grey = "-f lavfi -i color=0x404040:r=10:s=96x54,format=rgb24"
+	full := grey + ",scale=out_range=pc,format=yuv420p -color_range pc " + fineH264
+	untagged := grey + ",format=yuv420p,setparams=range=unknown:colorspace=unknown " + fineH264
+	frames := convertUp(t, joined(t, full, untagged)).frames
+	first, last := light(frames[0], 1, 1), light(frames[len(frames)-1], 1, 1)
+	known.Bug(t, max(first-last, last-first) <= 3, "a grey of %d becomes %d", first, last)
+}
+
+func TestKnownIssueDamageNearACapturesEndPassesForItsRaggedEdge(t *testing.T) {
+	t.Parallel()
+	const packet = 188
+	b := contentOf(t, made(t, "-f lavfi -i testsrc2=s=160x90:r=25:d=6,noise=alls=30:allf=t -c:v libx264 -preset ultrafast -qp 20 a.ts"))
+	without := func(share float64) []byte {
+		at := int(share*float64(len(b))) / packet * packet
+		return slices.Concat(b[:at], b[at+3*packet:])
+	}
+	_, err := lengthOf(t, "a.ts", without(0.5), Options{Capture: true})
+	require.Error(t, err)
+	_, err = lengthOf(t, "a.ts", without(0.92), Options{Capture: true})
+	known.Bug(t, err != nil, "its last half second is published garbled")
+}
