@@ -28,6 +28,8 @@ type playhead struct {
 	// nextStart is when in the film that chunk begins.
 	nextStart time.Duration
 	stalled   bool
+	// jumped says that the last chunk was the first, or followed a seek.
+	jumped bool
 	// countedTo is the end of the stalled time that has been counted.
 	countedTo float64
 	// paused and saysStalled are known only of a player that reports.
@@ -148,7 +150,8 @@ func (f *feed) notePlayed(r *request) {
 		p.next = r.index + 1
 		return
 	}
-	if !p.started || r.index != p.next {
+	p.jumped = !p.started || r.index != p.next
+	if p.jumped {
 		p.runsOut = now
 	}
 	if !r.IsHLSPlayer() && f.loader != nil { // A caller of Play keeps the loader's clock.
@@ -158,6 +161,35 @@ func (f *feed) notePlayed(r *request) {
 	p.runsOut = max(p.runsOut, now) + playing
 	p.next, p.nextStart = r.index+1, f.starts[r.index+1]
 	p.started, p.stalled = true, p.stalled && f.view.soundRunsOut() <= now+rounding
+}
+
+// noteSaved counts the time for which a chunk that was in hand has waited for the disk, while its player had nothing to show.
+// It takes the lock.
+func (f *feed) noteSaved(index int32, began float64) {
+	eng, p := f.view.engine, &f.view.playhead
+	now := eng.now()
+	if now-began < leastStall || !f.rungs[0].IsPicture {
+		return
+	}
+	eng.mu.Lock()
+	defer eng.mu.Unlock()
+	stops := max(began, p.countedTo)
+	if !p.saysStalled {
+		stops = max(stops, p.runsOut-f.rungs[0].Chunks[index].Duration().Seconds())
+	}
+	late := now - stops
+	if index != p.next-1 || p.paused || late < leastStall {
+		return
+	}
+	p.runsOut += late
+	if p.jumped {
+		return
+	}
+	if goesOn := p.stalled || p.countedTo > max(stops-leastStall, 0); !goesOn {
+		eng.reporter.Count(experience.Stalls, 1)
+	}
+	eng.reporter.Count(experience.StalledSeconds, late)
+	p.stalled, p.countedTo = p.stalled || p.saysStalled, now
 }
 
 // noteSoundPlayed ends a stall that was only for this chunk.
@@ -171,6 +203,7 @@ func (f *feed) noteSoundPlayed(r *request) {
 // CountGiven takes in a chunk that the player is about to be given, provided that the saves under way succeed.
 // The caller doesn't hold the lock.
 func (f servedFeed) CountGiven(part fetch.Part, asked *meter.Standpoint, saves ...func() error) error {
+	defer f.noteSaved(part.Index, f.view.engine.now())
 	v, r := f.view, f.rungs[part.Rung]
 	playing := r.Chunks[part.Index].Duration().Seconds()
 	if !v.edition.Viewed[r.Track] {
