@@ -17,10 +17,10 @@ func between(from, to time.Duration) fleetapi.Period {
 func TestALimitKeepsWholeIncidents(t *testing.T) {
 	const part = 15 * time.Second
 	g, batch, mark := newGroup(t, 1), NewBatch(newYear), uint32(0)
-	for n := range time.Duration(240) { // Each bus stalls for twenty minutes, and the next begins five minutes later.
+	for n := range 240 { // Each bus stalls for twenty minutes, and the next begins five minutes later.
 		for bus := max(n/20-3, 0); bus <= n/20; bus++ {
 			mark++
-			batch.AddIncident(&fleetapi.Incident{Period: between(n*part, (n+1)*part), Kind: "stall", Vehicle: fmt.Sprint("bus ", int(bus)), Seconds: 15}, mark)
+			batch.AddIncident(&fleetapi.Incident{Period: between(time.Duration(n)*part, time.Duration(n+1)*part), Kind: "stall", Vehicle: fmt.Sprint("bus ", bus), Seconds: 15}, mark)
 		}
 		if n%20 == 19 {
 			batch = g.write(0, batch, 20*part)

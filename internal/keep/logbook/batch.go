@@ -11,11 +11,11 @@ import (
 
 // A Batch gathers what one writer hears in an unbroken time. It is not safe for concurrent use.
 type Batch struct {
-	span            span
-	lines, vehicles map[string]*experience.Figures
-	sites           map[string]*SiteSums
-	incidents       *block
-	outages, lacks  *block
+	span                     span
+	lines, vehicles          map[string]*experience.Figures
+	sites                    map[string]*SiteSums
+	incidents                *block
+	outages, silences, lacks *block
 	// lastLacks has the row of the last of each kind and name.
 	lastLacks map[Lack]int
 	// LeftOut counts the incidents that were too many to keep.
@@ -29,7 +29,8 @@ func newBatch(writer string, from int64) *Batch {
 	return &Batch{
 		span:  span{Writer: writer, From: from},
 		lines: map[string]*experience.Figures{}, vehicles: map[string]*experience.Figures{}, sites: map[string]*SiteSums{},
-		incidents: incidentTable.newBlock(), outages: outageTable.newBlock(), lacks: lackTable.newBlock(), lastLacks: map[Lack]int{},
+		incidents: incidentTable.newBlock(), outages: outageTable.newBlock(), silences: silenceTable.newBlock(),
+		lacks: lackTable.newBlock(), lastLacks: map[Lack]int{},
 	}
 }
 
@@ -123,6 +124,7 @@ func (b *Batch) putEvents(out *builder) {
 	out.putAll(incidentsByLine, b.incidents)
 	out.putAll(incidentsBySite, b.incidents)
 	out.putAll(outageTable, b.outages)
+	out.putAll(silenceTable, b.silences)
 	out.putAll(lackTable, b.lacks)
 }
 

@@ -45,6 +45,35 @@ func (b *Batch) AddLack(l Lack) {
 	b.lacks.add([]string{l.Of, l.Site, l.Vehicle, l.Line}, []int64{from, to})
 }
 
+// AddSilence takes the time from a site's last counter to the batch's end. If a gap follows, nobody can count those bytes.
+func (b *Batch) AddSilence(site string, p fleetapi.Period) {
+	b.silences.add([]string{site, ""}, []int64{p.From.UnixMilli(), p.To.UnixMilli(), 1})
+}
+
+// addSilences adds those that a gap has followed.
+func (q *question) addSilences(ctx context.Context, lacking map[gapsOf]cover) error {
+	isBeforeAGap := map[int64]bool{}
+	for _, s := range q.recorded[:max(len(q.recorded)-1, 0)] {
+		isBeforeAGap[s.To] = true
+	}
+	var mu sync.Mutex
+	return q.read(ctx, reading{
+		table: func(*file) (*table, string) { return silenceTable, q.Site }, since: func() int64 { return q.from }, until: q.to,
+		visit: func(r *shardReader) error {
+			sites, froms, tos := r.text(outageSite), r.number(outageFrom), r.number(outageTo)
+			mu.Lock()
+			defer mu.Unlock()
+			for row, to := range tos {
+				if s := (span{From: max(froms[row], q.from), To: min(to, q.to)}); isBeforeAGap[to] && s.From < s.To && matches(q.Site, string(sites.at(row))) {
+					of := gapsOf{site: string(sites.at(row))}
+					lacking[of] = append(lacking[of], s)
+				}
+			}
+			return nil
+		},
+	})
+}
+
 // A gapsOf is a site, a vehicle, or with neither the fleet.
 type gapsOf struct{ site, vehicle string }
 
@@ -74,6 +103,9 @@ func (q *question) withLacks(ctx context.Context, between []fleetapi.Gap, kinds 
 			return nil
 		},
 	})
+	if err == nil && slices.Contains(kinds, OfServed) {
+		err = q.addSilences(ctx, lacking)
+	}
 	return joinGaps(between, lacking), err
 }
 

@@ -165,8 +165,10 @@ var (
 	outageTable = newTable(table{
 		name: "outages", texts: []string{"site", "fault"}, numbers: []column{moment("from"), moment("to"), count("lasts")}, fold: prolongOutage,
 	})
-	lackTable = newTable(table{name: "lacks", texts: []string{"of", "site", "vehicle", "line"}, numbers: []column{moment("from"), moment("to")}})
-	tables    = []*table{siteTable, lineTable, vehicleTable, incidentTable, incidentsByLine, incidentsBySite, outageTable, lackTable}
+	// silenceTable has, with the columns of outages, the sites whose counters were overdue when a batch ended.
+	silenceTable = newTable(table{name: "silences", texts: outageTable.texts, numbers: outageTable.numbers, fold: prolongOutage})
+	lackTable    = newTable(table{name: "lacks", texts: []string{"of", "site", "vehicle", "line"}, numbers: []column{moment("from"), moment("to")}})
+	tables       = []*table{siteTable, lineTable, vehicleTable, incidentTable, incidentsByLine, incidentsBySite, outageTable, silenceTable, lackTable}
 )
 
 func prolongOutage(into *block, at int, from *block, row int) bool {
@@ -181,7 +183,7 @@ func prolongOutage(into *block, at int, from *block, row int) bool {
 // lastTimes gives the column by which a row still matters to a period.
 func (t *table) lastTimes(b *block) []int64 {
 	switch t {
-	case outageTable:
+	case outageTable, silenceTable:
 		return b.numbers[outageTo]
 	case lackTable:
 		return b.numbers[lackTo]

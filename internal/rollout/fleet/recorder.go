@@ -187,6 +187,7 @@ func (r *recorder) cut(at float64, sites *roster) {
 	if !r.isRecalling {
 		r.blame(at-blameAfter, sites)
 	}
+	r.addSilences(at, ends, sites)
 	ended := r.batch
 	r.batch, r.began, r.cutAt = ended.End(ends), at, at
 	if r.book.IsOff() {

@@ -52,7 +52,7 @@ func TestAPauseThatCostsTheLeadShowsAsMissing(t *testing.T) {
 
 func TestAnOutageThatNobodySawEndIsNotStretchedOverLaterTerms(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		ago := func(minutes time.Duration) time.Time { return time.Now().Add(-minutes * time.Minute) }
+		ago := func(minutes int) time.Time { return time.Now().Add(-time.Duration(minutes) * time.Minute) }
 		board, sites := experience.NewBoard(), &roster{byName: map[string]int32{"quay": 0}}
 		newRecorder(logbook.New(logbook.Config{}), board, time.Now).recall(&fleetapi.History[fleetapi.Outage]{
 			Rows:    []fleetapi.Outage{{Period: fleetapi.Period{From: ago(50), To: ago(40)}, Site: "quay", Fault: "down", Lasts: true}},

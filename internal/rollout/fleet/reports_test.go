@@ -177,3 +177,20 @@ func TestASitesRestartNamesTheTimeWhoseBytesAreNotKnown(t *testing.T) {
 		require.WithinDuration(t, stopped.Add(30*time.Second), last.To, time.Second)
 	})
 }
+
+func TestTheBytesOfASiteThatIsSilentOverAnElectionAreNamedFromItsLastWord(t *testing.T) {
+	origintest.InVirtualTime(t, func(t *testing.T) {
+		r := newQuay(t, 1)
+		r.sites[0].stop()
+		silent := time.Now()
+		time.Sleep(time.Minute)
+		r.Stop(0)
+		r.Start(0)
+		r.powerUp(0)
+		time.Sleep(time.Minute)
+		found, err := r.client.SiteHistory(t.Context(), fleetapi.Search{Site: "quay"})
+		require.NoError(t, err)
+		require.True(t, names(found.Missing, silent))
+		require.False(t, names(found.Missing, silent.Add(-3*time.Second)))
+	})
+}

@@ -2,12 +2,17 @@ package fleet
 
 import (
 	"slices"
+	"time"
 
+	"velmora.example/roadside.git/internal/api/fleetapi"
 	"velmora.example/roadside.git/internal/keep/logbook"
+	"velmora.example/roadside.git/internal/model/duty"
 )
 
 const (
 	unknownUptime = -1
+	// overdueSeconds is within the time for which the book names all sites' bytes as missing before a gap.
+	overdueSeconds = 2 * duty.HeartbeatSeconds
 	// mostRuns covers the counters of a site's earlier processes that may still be on their way.
 	mostRuns = 3
 	// mostSiteRate, in bytes a second, is more than any radio carries.
@@ -44,6 +49,16 @@ type gain struct {
 	unknownFrom, unknownTo float64
 }
 
+// lastWord gives the time up to which a site's bytes are known.
+func (s *served) lastWord(ap int32) (at float64) {
+	if int(ap) < len(s.runs) {
+		for _, r := range s.runs[ap] {
+			at = max(at, r.at)
+		}
+	}
+	return max(at, s.from)
+}
+
 // hear takes a counter at the time that it tells of. isNew says that the site has never run before.
 func (s *served) hear(c *siteCounter, at float64, isNew bool) (g gain) {
 	if at < s.from {
@@ -53,10 +68,7 @@ func (s *served) hear(c *siteCounter, at float64, isNew bool) (g gain) {
 	runs := s.runs[c.AP]
 	i := slices.IndexFunc(runs, func(r runCount) bool { return r.run == c.Run })
 	if i < 0 {
-		g.unknownFrom = s.from
-		for _, r := range runs {
-			g.unknownFrom = max(g.unknownFrom, r.at)
-		}
+		g.unknownFrom = s.lastWord(c.AP)
 		first := runCount{run: c.Run, sent: c.Sent, hit: c.Hit, at: at}
 		if began := at - float64(c.Uptime); c.Uptime != unknownUptime && (began >= s.from || c.Sent == 0) {
 			first = runCount{run: c.Run, at: began}
@@ -90,6 +102,16 @@ func (r *recorder) addServed(at, heldUp float64, counters []siteCounter, sites *
 		}
 		if g.unknownTo > max(g.unknownFrom, r.writerBegan) {
 			r.addLack(logbook.Lack{Of: logbook.OfServed, Site: m.Name, Period: r.periodOf(g.unknownFrom, g.unknownTo)})
+		}
+	}
+}
+
+// addSilences notes the sites that owe a counter when the batch ends, in case that is this writer's last.
+func (r *recorder) addSilences(at float64, ends time.Time, sites *roster) {
+	for ap := range int32(len(sites.members)) {
+		m, last := &sites.members[ap], r.served.lastWord(ap)
+		if m.Address != "" && !m.Retired && at > last+overdueSeconds {
+			r.batch.AddSilence(m.Name, fleetapi.Period{From: r.offset.timeOf(last), To: ends})
 		}
 	}
 }
