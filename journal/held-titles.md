@@ -30,14 +30,24 @@ A node of 4616f6b5 would delete on a hand-back, or at a routine purge. A staged 
 
 ## The model
 
-`TestHandBacksFollowTheModel` drives a real origin through 100 moves for each seed, and knows only what operators did. It found one fault of ours.
+`TestHandBacksFollowTheModel` drives a real origin through 100 moves for each seed, and knows only what operators did. 120 seeds pass, and each run of the tests takes four. It found one fault of ours.
 A node remembered each entry that it had merged, to pass over repeats. But entries leave the list, and a late site then owed one for ever. The memory now lasts only while the origin is closed.
+
+With a routine purge that takes held films, all four seeds fail. With a let-back that outranks a late word, none does, and only `TestALateWordHoldsWhatWasMadeOfTheFilmMeanwhile` shows it.
 
 `TestDevicesFollowTheModel` has no stores, and so runs thousands of histories. It now also checks that no merge takes a current film, or withdraws one without holding it.
 
 ## The time to open
 
-TIMES
+`BenchmarkHandBack` restores three nodes with 10,000 titles that were all purged since. 1,000 sites then begin at once, and each sends its whole list. Nodes and sites shared four cores of a machine that was overloaded by other work.
+
+| | opens after | refused requests |
+| --- | --- | --- |
+| This design, in two runs | 31 s and 33 s | 35 and 0 |
+| 4616f6b5, in one run | Unknown: it was stopped after 8 minutes with its set-up, where ours ends in 2 or 3 | |
+
+Of the nodes' processor time for the returns, 62% went on signatures and decoding, and 19% on merging. A memory of the parts that have been checked would save most of the first, and has not been tried.
+Real sites send less, since they leave out what the origin's list has gained meanwhile. This has not been run with real sites or on several machines.
 
 ## What it cost
 
