@@ -62,12 +62,16 @@ func (c *majorityClock) bounds() (earliest, latest time.Time) {
 // read takes a peer's verdict where this node's own is a tie. One that only serves always does, since its --peers may
 // be only some of the voters.
 func (c *majorityClock) read() moment {
-	own := time.Now()
+	present, _ := c.readAt(time.Now())
+	return present
+}
+
+func (c *majorityClock) readAt(own time.Time) (present moment, isSettled bool) {
 	c.mu.RLock()
 	defer c.mu.RUnlock()
-	present, isSettled := c.judge(own)
+	present, isSettled = c.judge(own)
 	if isSettled {
-		return present
+		return present, true
 	}
 	var newest clockReading
 	for _, r := range c.readings {
@@ -79,12 +83,27 @@ func (c *majorityClock) read() moment {
 		}
 	}
 	if newest.verdict.IsSettled {
-		return newest.momentAt(own)
+		return newest.momentAt(own), true
 	}
 	if !c.group.Votes() {
-		return present.widenedTo(moment{earliest: own, latest: own})
+		return present.widenedTo(moment{earliest: own, latest: own}), false
 	}
-	return present
+	return present, false
+}
+
+// dating gives each answer the origin's time as its Date, by which tablets name the month of their cellular.
+// While that time is in doubt, an answer has no Date.
+func (c *majorityClock) dating(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		own := time.Now()
+		present, isSettled := c.readAt(own)
+		if !isSettled {
+			w.Header()["Date"] = nil
+		} else if !present.now.Equal(own) { // Otherwise net/http's own is right.
+			w.Header().Set("Date", present.now.UTC().Format(http.TimeFormat))
+		}
+		next.ServeHTTP(w, r)
+	})
 }
 
 // judge goes only by the clocks that this node has read itself. It needs the lock.

@@ -248,7 +248,7 @@ func (n *Node) handler() http.Handler {
 	if n.config.WrapHandler != nil {
 		handler = n.config.WrapHandler(handler)
 	}
-	return handler
+	return n.clock.dating(handler)
 }
 
 func (n *Node) peersOnly(next http.Handler) http.Handler {

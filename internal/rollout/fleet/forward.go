@@ -163,6 +163,10 @@ func (n *node) forward(w http.ResponseWriter, r *http.Request) error {
 			origin.PassActor(r.In, r.Out)
 		},
 		Transport: n.host.PeerHTTP.Transport,
+		ModifyResponse: func(answer *http.Response) error {
+			answer.Header.Del("Date") // This node gives its own.
+			return nil
+		},
 		ErrorHandler: func(w http.ResponseWriter, r *http.Request, err error) {
 			wire.WriteError(w, r, wire.Errorf(http.StatusServiceUnavailable, "the leader at %s does not answer: %v", target.Host, err))
 		},
