@@ -30,9 +30,13 @@ The exit code is 0 if every promise was kept, and 1 if one was broken or a file 
 			if report.Events == 0 {
 				return errors.New("the history has no events")
 			}
+			var doubt error
 			if len(report.Doubtful) > 0 && !killed {
-				return fmt.Errorf("%s: a run has no closing line, and may have lost its last records to a read-only disk or a power cut. "+
+				doubt = fmt.Errorf("%s: a run has no closing line, and may have lost its last records to a read-only disk or a power cut. "+
 					"If its process was only killed, or still runs, and its disk is sound, give --killed", someNames(report.Doubtful))
+			}
+			if doubt != nil && report.Violations == 0 { // Nothing is shown as kept that may not have been.
+				return doubt
 			}
 			if asJSON {
 				err = json.NewEncoder(cmd.OutOrStdout()).Encode(report)
@@ -41,7 +45,7 @@ The exit code is 0 if every promise was kept, and 1 if one was broken or a file 
 				printVerdicts(cmd.OutOrStdout(), report.Promises[:])
 			}
 			if report.Violations > 0 {
-				return fmt.Errorf("violations: %d", report.Violations)
+				return errors.Join(fmt.Errorf("violations: %d", report.Violations), doubt)
 			}
 			return err
 		},

@@ -32,13 +32,16 @@ A run with no closing line is judged if that boot still lasts and there is no su
 
 The closing line has the format's key, so that earlier readers take it for the start of an empty run.
 
+## The third fix
+
+An independent test made `/dev/shm` read-only, as a hardened container does, and then shut the disk down. `check` passed a history that lacked a publish: it took the absence of a note for proof. A tidied or private `/dev/shm` would have done the same.
+
+So the design that we had turned down was right. The note is now made at the start, and vouches for its run while it is empty. A loss lengthens it through the open file, which needs no room. A run with no note is in doubt, and so is one of release 5, which has no name.
+A breach in a history that is in doubt is still printed, with that doubt.
+
 ## Cost
 
-The histories of killed processes need `--killed` on another machine, or after a reboot.
-
-## What is left
-
-An earlier release's runs never close, and are judged as before. So is a run that can write neither its disk nor `/dev/shm`. Its log has the loss.
+The histories of killed processes need `--killed` on another machine, after a reboot, or if an earlier release wrote them. Each killed process leaves an empty file in `/dev/shm` until the next boot.
 
 ## Test
 

@@ -63,14 +63,15 @@ type diskFile interface {
 
 func begin(file diskFile) (*Writer, error) {
 	// The first newline ends a line that the last run may have left torn.
-	marked := &lossMarker{diskFile: file, run: newRun()}
+	own := newRun()
 	opening, _ := json.Marshal(struct { // It has only text and a number.
 		Format int `json:"roadside_history"`
 		run
-	}{format, marked.run})
+	}{format, own})
 	if _, err := fmt.Fprintf(file, "\n%s\n", opening); err != nil {
 		return nil, errors.Join(err, file.Close())
 	}
+	marked := &lossMarker{diskFile: file, note: own.newNote()}
 	return &Writer{lines: jsonlines.NewWriter(marked), file: marked}, nil
 }
 
@@ -78,7 +79,7 @@ func begin(file diskFile) (*Writer, error) {
 // the process is killed before it can tell. The byte is a hole, which needs no room on a full disk.
 type lossMarker struct {
 	diskFile
-	run run
+	note note
 	// unmarked is set while a loss has no mark, as on a disk that is read-only.
 	unmarked bool
 }
@@ -88,6 +89,7 @@ func (m *lossMarker) Write(p []byte) (int, error) {
 	if err != nil {
 		slog.Error("the history loses all further records, and must not be judged", "error", err)
 		m.unmarked = true
+		m.note.withdraw()
 	}
 	return n, err
 }
@@ -99,11 +101,6 @@ func (m *lossMarker) mark() {
 	}
 	info, err := m.Stat()
 	m.unmarked = err != nil || m.Truncate(info.Size()+1) != nil
-	if m.unmarked {
-		_ = os.WriteFile(m.run.lossNote(), nil, 0o600) // The log has told of the loss too.
-	} else {
-		_ = os.Remove(m.run.lossNote()) // There is seldom one.
-	}
 }
 
 // Record is a Sink. An event with no time gets the wall clock's.
@@ -129,6 +126,7 @@ func (w *Writer) Close() error {
 	defer w.mu.Unlock()
 	w.lines.Write(line{Format: format, Event: Event{At: now(), Kind: closed}}) // After a loss this writes nothing.
 	w.file.mark()
+	w.file.note.remove()
 	return w.lines.Close()
 }
 
@@ -140,8 +138,8 @@ type Reader struct {
 	in      *bufio.Scanner
 	lines   int
 	started bool
-	// open is the run that has yet to close, and doubtful is set once one may have lost its end.
-	open     run
+	// open is the run that has yet to close, if any, and doubtful is set once one may have lost its end.
+	open     *run
 	doubtful bool
 }
 
@@ -167,8 +165,8 @@ func (r *Reader) Next() (Event, error) {
 		case l.Format > format:
 			return Event{}, fmt.Errorf("the history has format %d, and this build reads only format %d", l.Format, format)
 		case l.Format > 0:
-			r.doubtful = r.doubtful || l.Kind != closed && r.open.mayLackRecords()
-			r.started, r.open, torn = true, l.run, nil
+			r.passBoundary(&l)
+			torn = nil
 		case !r.started:
 			return Event{}, errors.New("not a roadside history")
 		case bytes.IndexByte(text, 0) >= 0:
@@ -188,7 +186,17 @@ func (r *Reader) Next() (Event, error) {
 }
 
 // MayLackRecords reports, after io.EOF, whether some run has no closing line, and can't be shown to have lost nothing.
-func (r *Reader) MayLackRecords() bool { return r.doubtful || r.open.mayLackRecords() }
+func (r *Reader) MayLackRecords() bool { return r.doubtful || r.open != nil && !r.open.isVouchedFor() }
+
+// passBoundary takes a line that begins a run, or closes one.
+func (r *Reader) passBoundary(l *line) {
+	r.started = true
+	if l.Kind == closed {
+		r.open = nil
+		return
+	}
+	r.doubtful, r.open = r.MayLackRecords(), &l.run
+}
 
 func (l *line) event(number int) (e Event, err error) {
 	if e = l.Event; len(l.Encoded) > 0 {

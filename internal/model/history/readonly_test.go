@@ -9,6 +9,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"velmora.example/roadside.git/internal/base/boot"
 )
 
 // lockableFile is on a disk that may be read-only.
@@ -38,10 +40,7 @@ func loseARecord(t *testing.T) (*Writer, *lockableFile) {
 	file := &lockableFile{File: created}
 	w, err := begin(file)
 	require.NoError(t, err)
-	t.Cleanup(func() {
-		require.ErrorIs(t, w.Close(), syscall.EROFS)
-		_ = os.Remove(w.file.run.lossNote())
-	})
+	t.Cleanup(func() { require.ErrorIs(t, w.Close(), syscall.EROFS) })
 	file.isReadOnly = true
 	w.Record(Event{Kind: Stored})
 	return w, file
@@ -67,7 +66,7 @@ func mayLackRecords(t *testing.T, path string, edit func(string) string) bool {
 
 func asItIs(text string) string { return text }
 
-func afterAPowerCut(text string) string { return strings.ReplaceAll(text, thisBoot(), "another") }
+func afterAPowerCut(text string) string { return strings.ReplaceAll(text, boot.ID(), "another") }
 
 func TestAHistoryOnADiskThatStaysReadOnlyIsInDoubt(t *testing.T) {
 	_, file := loseARecord(t)
@@ -84,6 +83,7 @@ func TestARunThatNeverClosedIsWholeOnlyOnTheMachineThatHasStayedUp(t *testing.T)
 	killed, err := Append(path)
 	require.NoError(t, err)
 	defer killed.file.Close()
+	defer killed.file.note.remove()
 	killed.Record(Event{Kind: Stored})
 	require.False(t, mayLackRecords(t, path, asItIs))
 	require.True(t, mayLackRecords(t, path, afterAPowerCut))
@@ -93,4 +93,23 @@ func TestARunThatNeverClosedIsWholeOnlyOnTheMachineThatHasStayedUp(t *testing.T)
 	require.NoError(t, last.Close())
 	require.False(t, mayLackRecords(t, path, asItIs))
 	require.True(t, mayLackRecords(t, path, afterAPowerCut), "a later run doesn't vouch for it")
+}
+
+func TestAHistoryIsInDoubtIfItsRunCouldLeaveNoNote(t *testing.T) {
+	defer func(was string) { notesFolder = was }(notesFolder)
+	notesFolder = filepath.Join(t.TempDir(), "absent")
+	_, file := loseARecord(t)
+	require.True(t, mayLackRecords(t, file.Name(), asItIs))
+}
+
+func TestAHistoryIsInDoubtIfItsNoteWasTidiedAway(t *testing.T) {
+	w, file := loseARecord(t)
+	require.NoError(t, os.Remove(w.file.note.file.Name()))
+	require.True(t, mayLackRecords(t, file.Name(), asItIs))
+}
+
+func TestARunWithNeitherANameNorAClosingLineIsInDoubt(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "history")
+	require.NoError(t, os.WriteFile(path, []byte(`{"roadside_history":1}`), 0o600))
+	require.True(t, mayLackRecords(t, path, asItIs))
 }
