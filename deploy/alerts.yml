@@ -25,10 +25,12 @@ groups:
         annotations: {summary: "An origin node's disk will be full within three days"}
       - alert: RoadsideBackupOld
         # A nightly backup has half a day to end. An origin with no titles has nothing to lose yet.
-        expr: max(roadside_origin_backup_age_seconds) > 86400 and max(roadside_origin_titles) > 0
+        expr: >-
+          (max by (folder) (roadside_origin_backup_folder_age_seconds) > 86400 or on () max(roadside_origin_backup_age_seconds) > 86400)
+          and on () max(roadside_origin_titles) > 0
         for: 12h
         labels: {severity: ticket}
-        annotations: {summary: "The origin has no whole backup from the last day"}
+        annotations: {summary: "The origin has no whole backup from the last day{{ with $labels.folder }} in {{ . }}{{ end }}"}
 
   - name: roadside-fleet
     rules:

@@ -22,5 +22,5 @@ deploy/ has a timer and a service. A run that ends whole tells the origin how lo
 
 ## Limits
 
-With two backups, as on and off site, the newer hides that the other has stopped. Each run now writes one key, so two runs in a row no longer give the same snapshot.
+[Each folder has its own age](bugs/second-backup-hides-a-stopped-one.md). Each run now writes one key, so two runs in a row no longer give the same snapshot.
 The units were checked with `systemd-analyze verify` and by running their command, and not under a running systemd.

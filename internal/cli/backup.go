@@ -25,13 +25,15 @@ func backupCommand() *cobra.Command {
 			"only what is new, and checks and mends the rest. Every snapshot is kept, unless you give --keep.\n\n" +
 			"DIR is a folder on this machine: mount a disk or a share there to have the backup elsewhere. If the origin\n" +
 			"can't give some object, all the rest is saved, and the command names it and exits 1.\n\n" +
+			"The origin watches the age of each folder, until roadside backups forget gives it up.\n\n" +
 			"The backup has no keys: keep a copy of origin.pem too.",
 		Args: cobra.ExactArgs(1),
 	}
 	keep := cmd.Flags().Uint16("keep", 0, "drop all but the newest `N` snapshots, and what only they hold (default: keep all)")
 	rereadGB := cmd.Flags().Uint32("reread", 0, "check only so many `GB` of what DIR already holds, in turn, or as much as is copied if that is more (default: all)")
+	name := cmd.Flags().String("name", "", "the `name` under which the origin watches this backup, if its machine or path changes from run to run (default: HOST:DIR)")
 	return op.operate(cmd, func(client *originapi.Client, args []string) error {
-		options := backup.Options{Reread: backup.DefaultReread, Keep: int(*keep)}
+		options := backup.Options{Reread: backup.DefaultReread, Keep: int(*keep), Name: *name}
 		if cmd.Flags().Changed("reread") {
 			options.Reread = int64(*rereadGB) * 1e9
 		}

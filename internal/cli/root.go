@@ -25,7 +25,7 @@ func Root() *cobra.Command {
 	group("Run", demoCommand(), initCommand(), originCommand(), apcmd.Command(), tabletcmd.Command())
 	group("Titles", publishCommand(), lastResortCommand(), titlesCommand(), forecastCommand(), releaseCommand(), viewingCommand(), withdrawCommand(), purgeCommand(), leaseCommand())
 	group("Operate", statusCommand(), passengersCommand(), historyCommand(), allowanceCommand(), consoleCommand(), nodesCommand(), apsCommand(), devicesCommand(), settingsCommand(), withinMemory(loadCommand()), linesCommand(), eventsCommand(), replanCommand(), rollbackCommand(),
-		credentialsCommand(), keysCommand(), auditCommand(), backupCommand(), mendCommand(), restoreCommand(), salvageCommand(), reopenCommand(), heldCommand(), openAPICommand())
+		credentialsCommand(), keysCommand(), auditCommand(), backupCommand(), backupsCommand(), mendCommand(), restoreCommand(), salvageCommand(), reopenCommand(), heldCommand(), openAPICommand())
 	group("Plan a city", withinMemory(importCommand()), withinMemory(cityCommand()), withinMemory(planCommand()), withinMemory(reportCommand()))
 	group("Measure", withinMemory(simCommand()), withinMemory(compareCommand()), withinMemory(floorCommand()), drillCommand(), checkCommand(), agentsCommand())
 	root.AddCommand(program.VersionCommand(), nodeCommand())

@@ -141,4 +141,8 @@ var (
 	NoteBackup = ask[originapi.WholeBackup, done]("noteBackup", originapi.PathBackup, "Say that a backup is whole, for the metric of its age")
 	Download   = ask[[]title.Hash, Bytes]("download", originapi.PathDownload, "A batch of chunks, for roadside backup")
 	Lost       = read[[]title.Hash]("listLost", originapi.PathLost, "The objects that no node can give")
+
+	Backups      = read[[]originapi.WatchedBackup]("listBackups", originapi.PathBackups, "The backup folders whose age is watched").also(monitor)
+	WatchBackup  = ask[originapi.BackupFolder, done]("watchBackup", originapi.PathBackups, "Say that a backup has begun in a folder")
+	ForgetBackup = command[originapi.BackupFolder, done]("forgetBackup", originapi.PathForgetBackup, "Give up a backup folder, so that its age raises no alert")
 )

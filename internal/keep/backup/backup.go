@@ -89,6 +89,18 @@ type Options struct {
 	Keep int
 	// Patience, unless it is 0, replaces the time for which it waits for a chunk that the origin can't read.
 	Patience time.Duration
+	// Name, unless it is empty, replaces the machine's name and the path as what the origin calls the folder.
+	Name string
+}
+
+// nameOf tells apart the folders of two machines, which the service gives one path.
+func (o Options) nameOf(dir string) (string, error) {
+	if o.Name != "" {
+		return o.Name, nil
+	}
+	host, hostErr := os.Hostname()
+	path, err := filepath.Abs(dir)
+	return host + ":" + path, errors.Join(hostErr, err)
 }
 
 // Save is Options.Save with DefaultReread, and keeps every snapshot.
@@ -101,6 +113,10 @@ func Save(ctx context.Context, client *originapi.Client, bundle *trust.Bundle, d
 func (o Options) Save(ctx context.Context, client *originapi.Client, bundle *trust.Bundle, dir string) (Snapshot, error) {
 	saved := Snapshot{Name: Latest}
 	err := durable.MakeDir(dir)
+	if err != nil {
+		return saved, err
+	}
+	o.Name, err = o.nameOf(dir)
 	if err != nil {
 		return saved, err
 	}
@@ -135,6 +151,7 @@ func (o Options) saveTo(ctx context.Context, client *originapi.Client, bundle *t
 		if err != nil {
 			return fmt.Errorf("%s is the backup of another origin, and is left as it was: %w. Restore from it, or back up to a new folder", dir, err)
 		}
+		_ = client.WatchBackup(ctx, o.Name) // A run that ends whole says if the origin can't be told.
 		return nil
 	})
 	if err != nil {
@@ -165,7 +182,7 @@ func (o Options) saveTo(ctx context.Context, client *originapi.Client, bundle *t
 	if !lost.none() {
 		return saved, lost.err(saved.Snapshot)
 	}
-	err = client.NoteBackup(ctx, answer.asked)
+	err = client.NoteBackup(ctx, o.Name, answer.asked)
 	if err != nil {
 		saved.Notes = append(saved.Notes, "the backup is whole, but the origin could not be told so, and may alert that its last is old: "+err.Error())
 	}

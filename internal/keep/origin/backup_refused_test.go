@@ -25,13 +25,17 @@ import (
 var impatient = backup.Options{Patience: time.Millisecond}
 
 func backupAgeAt(t *testing.T, c *origintest.Cluster, node int) float64 {
+	return gaugeAt(t, c, node, "roadside_origin_backup_age_seconds")
+}
+
+func gaugeAt(t *testing.T, c *origintest.Cluster, node int, series string) float64 {
 	client := c.Client(c.Credential(trust.RoleMonitor, "prometheus"), node)
 	answer, err := client.Do(t.Context(), originapi.Request{Method: http.MethodGet, Path: originapi.PathMetrics})
 	require.NoError(t, err)
 	defer answer.Body.Close()
 	scrape, err := io.ReadAll(answer.Body)
 	require.NoError(t, err)
-	found := regexp.MustCompile(`(?m)^roadside_origin_backup_age_seconds (.*)`).FindSubmatch(scrape)
+	found := regexp.MustCompile(`(?m)^` + regexp.QuoteMeta(series) + ` (.*)`).FindSubmatch(scrape)
 	require.NotNil(t, found)
 	age, err := strconv.ParseFloat(string(found[1]), 64)
 	require.NoError(t, err)
@@ -52,22 +56,50 @@ func TestEveryNodeGivesTheAgeOfTheLastWholeBackup(t *testing.T) {
 			}
 		}
 		require.True(t, math.IsInf(backupAgeAt(t, c, 0), 1))
-		require.NoError(t, c.Operator.NoteBackup(t.Context(), time.Now().Add(-2*day)))
+		require.NoError(t, c.Operator.NoteBackup(t.Context(), "", time.Now().Add(-2*day)))
 		awaitAge(3, 2*day-time.Minute, 3*day)
 		save(t, c, saved)
-		require.NoError(t, c.Operator.NoteBackup(t.Context(), time.Now().Add(-day)), "a slower one ends later")
+		watched, err := c.Operator.Backups(t.Context())
+		require.NoError(t, err)
+		require.NoError(t, c.Operator.NoteBackup(t.Context(), watched[0].Folder, time.Now().Add(-day)), "a slower one ends later")
 		awaitAge(3, 0, time.Hour)
-		require.Error(t, c.Operator.NoteBackup(t.Context(), time.Now().Add(day)))
+		require.Error(t, c.Operator.NoteBackup(t.Context(), "", time.Now().Add(day)))
 
 		save(t, c, saved)
 		c.Stop(0, 1, 2)
 		for i := range c.Configs {
 			c.Configs[i].Dir = t.TempDir()
 		}
-		_, err := origin.Restore(t.Context(), saved, c.Configs[0].Storage, c.Authority.Bundle)
+		_, err = origin.Restore(t.Context(), saved, c.Configs[0].Storage, c.Authority.Bundle)
 		require.NoError(t, err)
 		c.StartAll()
 		require.True(t, math.IsInf(backupAgeAt(t, c, 0), 1), "a restored origin has had none")
+	})
+}
+
+func TestABackupThatGoesOnDoesNotHideOneThatHasStopped(t *testing.T) {
+	origintest.InVirtualTime(t, func(t *testing.T) {
+		c, near, far, ctx := origintest.Start(t, 1, nil), t.TempDir(), t.TempDir(), t.Context()
+		publish(c, "film", 1)
+		save(t, c, far)
+		watched, err := c.Operator.Backups(ctx)
+		require.NoError(t, err)
+		require.Len(t, watched, 1)
+		require.Contains(t, watched[0].Folder, far)
+		time.Sleep(time.Minute)
+		save(t, c, near)
+		require.GreaterOrEqual(t, backupAgeAt(t, c, 0), 60.0)
+		require.GreaterOrEqual(t, gaugeAt(t, c, 0, `roadside_origin_backup_folder_age_seconds{folder="`+watched[0].Folder+`"}`), 60.0)
+
+		awaitFresh := func(want bool) {
+			require.Eventually(t, func() bool { return backupAgeAt(t, c, 0) < 60 == want }, origintest.Patience, packPause)
+		}
+		require.NoError(t, c.Operator.ForgetBackup(ctx, watched[0].Folder))
+		awaitFresh(true)
+		require.ErrorContains(t, c.Operator.ForgetBackup(ctx, watched[0].Folder), "no backup named")
+		require.ErrorContains(t, c.Operator.WatchBackup(ctx, "two\nlines"), "control characters")
+		require.NoError(t, c.Operator.WatchBackup(ctx, "one whose runs all fail"))
+		awaitFresh(false)
 	})
 }
 

@@ -55,8 +55,13 @@ func newMetrics(n *Node) *metrics {
 		titles, _ := s.catalogue.Library.Titles()
 		return float64(len(titles))
 	}))
-	gauge("backup_age_seconds", "Time since the snapshot of the last whole backup was taken. It is infinite if there has been none.", serving(func(s *service) float64 {
-		return backupAge{s.catalogue.Backups, n.clock.Now}.seconds()
+	gauge("backup_age_seconds", "The largest of the backup folders' ages. It is infinite if there has been no backup.", serving(func(s *service) float64 {
+		return backupAge{s.catalogue.Backups, n.clock.Now}.oldest()
+	}))
+	registry.MustRegister(prometheus.CollectorFunc(func(samples chan<- prometheus.Metric) {
+		if s := n.service.Load(); s != nil {
+			backupAge{s.catalogue.Backups, n.clock.Now}.collect(samples)
+		}
 	}))
 	disk := diskcall.NewGuard(time.Second, 1)
 	gauge("disk_free_bytes", "Free space in the node's folder.", func() float64 {

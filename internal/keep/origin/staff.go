@@ -13,6 +13,7 @@ import (
 
 // routeStaff serves the rows of package routes that any node answers once it has caught up.
 func (s *router) routeStaff() {
+	ages := backupAge{s.catalogue.Backups, s.clock.Now}
 	s.mux.Handle(routes.Mark.Pattern(), routes.Mark.Protect(s.guard, wire.Query(wire.JSON, s.mark)))
 	for route, handler := range map[*routes.Route]wire.Handler{
 		routes.Titles:   s.browser.serveTitles,
@@ -42,14 +43,17 @@ func (s *router) routeStaff() {
 		routes.Revoked: wire.Query(wire.JSON, func(*http.Request) (*trust.RevocationList, error) {
 			return s.catalogue.Credentials.ForKeys(s.config.Authority), nil
 		}),
-		routes.Unconfirmed: wire.Query(wire.JSON, s.remover.unconfirmed),
-		routes.Awaited:     wire.Query(wire.JSON, func(*http.Request) (originapi.Awaited, error) { return s.withheld.Awaited(), nil }),
-		routes.Reopen:      command(s.commands, closingNothing[struct{}](smallBytes), s.withheld.reopen),
-		routes.Audit:       wire.Query(wire.JSON, s.audit.actions),
-		routes.Backup:      wire.Query(wire.CBOR, s.backups.backUp),
-		routes.NoteBackup:  question(s.commands, closingNothing[originapi.WholeBackup](smallBytes), backupAge{s.catalogue.Backups, s.clock.Now}.note),
-		routes.Download:    s.objects.serveDownload,
-		routes.Lost:        wire.Query(wire.JSON, s.health.serveLost),
+		routes.Unconfirmed:  wire.Query(wire.JSON, s.remover.unconfirmed),
+		routes.Awaited:      wire.Query(wire.JSON, func(*http.Request) (originapi.Awaited, error) { return s.withheld.Awaited(), nil }),
+		routes.Reopen:       command(s.commands, closingNothing[struct{}](smallBytes), s.withheld.reopen),
+		routes.Audit:        wire.Query(wire.JSON, s.audit.actions),
+		routes.Backup:       wire.Query(wire.CBOR, s.backups.backUp),
+		routes.NoteBackup:   question(s.commands, closingNothing[originapi.WholeBackup](smallBytes), ages.note),
+		routes.Backups:      wire.Query(wire.JSON, ages.list),
+		routes.WatchBackup:  question(s.commands, closingNothing[originapi.BackupFolder](smallBytes), ages.watch),
+		routes.ForgetBackup: command(s.commands, closingNothing[originapi.BackupFolder](smallBytes), ages.forget),
+		routes.Download:     s.objects.serveDownload,
+		routes.Lost:         wire.Query(wire.JSON, s.health.serveLost),
 	} {
 		s.mux.Handle(route.Pattern(), s.metrics.counted(route.Pattern(), s.whenCurrent(route, handler)))
 	}

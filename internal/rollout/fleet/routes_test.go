@@ -87,6 +87,8 @@ func operatorRoutes(city *scenario.City) []route {
 		get(fleetapi.PathLineHistory, "", true), get(fleetapi.PathVehicleHistory, "", true), get(fleetapi.PathCellularMonths, "", true),
 		post(originapi.PathMissing, []title.Hash{objects[0].Hash}), post(originapi.PathClaim, claim), post(originapi.PathUnclaim, claim),
 		post(originapi.PathDownload, []title.Hash{objects[0].Hash}), post(originapi.PathBackup, originapi.WholeBackup{}),
+		get(originapi.PathBackups, "", false), post(originapi.PathBackups, originapi.BackupFolder{Folder: "far"}),
+		command(originapi.PathForgetBackup, originapi.BackupFolder{Folder: "far"}, false),
 
 		command(fleetapi.PathReplan, fleetapi.Replan{}, true),
 		command(fleetapi.PathAllowance, fleetapi.Allowance{Bytes: 1e12}, true),

@@ -37,8 +37,8 @@ func New(etcd *clientv3.Client, revocations *trust.Revocations) *Catalogue {
 	}
 	c.cluster = mirrored[cluster](c.mirror, "cluster", nil)
 	c.Leases = newLeases(c.mirror)
-	c.Backups = newBackups(c.mirror)
 	c.AuditLog = newAuditLog(c.mirror, func(blob title.Hash) bool { return c.Shelves.HasBlob(blob) })
+	c.Backups = newBackups(c.mirror, c.AuditLog)
 	c.Credentials = newCredentials(c.mirror, c.AuditLog, revocations)
 	c.Commands = &Commands{mirror: c.mirror, log: c.AuditLog, callers: c.Credentials, KeepReceipts: ReceiptLife}
 	c.Shelves = newShelves(c.mirror, c.AuditLog)

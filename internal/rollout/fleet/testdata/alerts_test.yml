@@ -109,6 +109,19 @@ tests:
         exp_alerts:
           - exp_labels: {severity: ticket}
             exp_annotations: {summary: "The origin has no whole backup from the last day"}
+  - name: a backup that has stopped is named, though another goes on
+    interval: 5m
+    input_series:
+      - {series: 'roadside_origin_backup_folder_age_seconds{instance="a",folder="near:/backup"}', values: 3600x460}
+      - {series: 'roadside_origin_backup_folder_age_seconds{instance="a",folder="far:/backup"}', values: 0+300x460}
+      - {series: 'roadside_origin_backup_age_seconds{instance="a"}', values: 0+300x460}
+      - {series: 'roadside_origin_titles{instance="a"}', values: 3x460}
+    alert_rule_test:
+      - eval_time: 37h
+        alertname: RoadsideBackupOld
+        exp_alerts:
+          - exp_labels: {severity: ticket, folder: "far:/backup"}
+            exp_annotations: {summary: "The origin has no whole backup from the last day in far:/backup"}
   - name: an origin that was never backed up is named once it has had titles for half a day
     interval: 5m
     input_series:
