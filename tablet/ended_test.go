@@ -16,22 +16,25 @@ import (
 
 func TestAReportNeverCountsTwiceHoweverManyViewsHaveEnded(t *testing.T) {
 	w := newWorld(t)
-	for later, want := range map[int]float64{seat.RememberedViews + 1: 40, meter.RememberedEnds + 1: 35} {
+	for later, want := range map[int]struct {
+		status  int
+		seconds float64
+	}{seat.RememberedViews + 1: {http.StatusOK, 40}, meter.RememberedEnds + 1: {http.StatusGone, 30}} {
 		view := "/views/" + rand.Text()
 		r := w.rider(withSpool(t.TempDir()))
-		report := func(body string) {
-			require.Equal(t, http.StatusOK, w.call(http.MethodPut, r.address()+view, body).StatusCode)
+		report := func(status int, body string) {
+			require.Equal(t, status, w.call(http.MethodPut, r.address()+view, body).StatusCode)
 		}
-		report(`{"shown":30,"title":"film"}`) // The answer is lost.
+		report(http.StatusOK, `{"shown":30,"title":"film"}`) // The answer is lost.
 		for range later {
 			r.meters.Viewing.EndView(rand.Text())
 		}
 		r.halt()
 		r = w.rider(withSpool(r.cfg.Spool))
-		report(`{"shown":35,"title":"film"}`)
-		report(`{"shown":40,"title":"film","counted":35}`)
+		report(want.status, `{"shown":35,"title":"film"}`)
+		report(want.status, `{"shown":40,"title":"film","counted":35}`)
 		r.halt()
-		require.InDelta(t, want, w.paidFor(r.cfg.Spool), 1e-6, "after %d", later)
+		require.InDelta(t, want.seconds, w.paidFor(r.cfg.Spool), 1e-6, "after %d", later)
 	}
 }
 
@@ -83,11 +86,17 @@ func TestTheFirstReportOfAnEndedViewCountsOnATabletThatHasForgottenOthers(t *tes
 	w := newWorld(t)
 	w.film(2, 4)
 	r := w.rider(withSpool(t.TempDir()), withCellular(w))
-	require.InDelta(t, 30, r.reportAfterEnds(meter.RememberedEnds+1, 0), 1e-6)
+	require.InDelta(t, 30, r.reportAfterEnds(meter.RememberedEnds+1, 0, http.StatusOK), 1e-6)
+}
+
+func TestAReportAfterAThousandLaterViewsIsRefused(t *testing.T) {
+	w := newWorld(t)
+	w.film(2, 4)
+	require.Zero(t, w.rider(withSpool(t.TempDir()), withCellular(w)).reportAfterEnds(0, meter.RememberedEnds+1, http.StatusGone))
 }
 
 // reportAfterEnds ends a view between so many others, and gives what counts of its first report, of 30 s.
-func (r *rider) reportAfterEnds(before, after int) float64 {
+func (r *rider) reportAfterEnds(before, after, status int) float64 {
 	endOthers := func(n int) {
 		for range n {
 			r.meters.Viewing.EndView(rand.Text())
@@ -99,7 +108,7 @@ func (r *rider) reportAfterEnds(before, after int) float64 {
 		r.beginFilm()
 	}
 	endOthers(after)
-	require.Equal(r.w, http.StatusOK, r.w.call(http.MethodPut, r.address()+view, `{"shown":30,"title":"film"}`).StatusCode)
+	require.Equal(r.w, status, r.w.call(http.MethodPut, r.address()+view, `{"shown":30,"title":"film"}`).StatusCode)
 	r.halt()
 	return r.w.paidFor(r.cfg.Spool)
 }

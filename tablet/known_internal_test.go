@@ -9,7 +9,6 @@ import (
 	"net/http/httputil"
 	"net/netip"
 	"net/url"
-	"os"
 	"os/exec"
 	"slices"
 	"strings"
@@ -22,7 +21,6 @@ import (
 	"velmora.example/roadside.git/internal/base/known"
 	"velmora.example/roadside.git/internal/publish"
 	"velmora.example/roadside.git/tablet/internal/link"
-	"velmora.example/roadside.git/tablet/internal/meter"
 	"velmora.example/roadside.git/tablet/internal/playback"
 )
 
@@ -74,13 +72,6 @@ func TestKnownIssueAPlayerThatChoosesSeesNothingOfAChunkThatIsComing(t *testing.
 	known.Bug(t, early, "the tablet has all of a chunk but its last byte, and the player none")
 }
 
-func TestKnownIssueAReportAfterAThousandLaterViewsIsLost(t *testing.T) {
-	w := newWorld(t)
-	w.film(2, 4)
-	counted := w.rider(withSpool(t.TempDir()), withCellular(w)).reportAfterEnds(0, meter.RememberedEnds+1)
-	known.Bug(t, counted == 30, "%g of 30 s are counted", counted)
-}
-
 func TestKnownIssueFFmpegExitsWithSuccessFromAFilmThatIsCutShort(t *testing.T) {
 	w := newWorld(t)
 	w.filmPurgedAfterItsFirstChunk()
@@ -108,20 +99,6 @@ func TestKnownIssueFFmpegFiveCannotSeekInFragmentedMP4(t *testing.T) {
 	got := frames("-ss", "60")
 	isFive := strings.HasPrefix(ffmpeg(t, dir, "-version"), "ffmpeg version 5.")
 	known.Bug(t, isFive && got == 10, "with ffmpeg 5 no frame follows a seek, and with this one %d of 10 do", got)
-}
-
-func TestKnownIssueACopyOfASpoolCountsWhatWaitedAgain(t *testing.T) {
-	h, copied := readAhead(newWorld(t), 60, asBrowser, true), t.TempDir()
-	h.letPass(3600)
-	h.halt()
-	require.NoError(t, os.CopyFS(copied, os.DirFS(h.cfg.Spool)))
-	for _, spool := range []string{h.cfg.Spool, copied} {
-		next := h.w.rider(withSpool(spool))
-		next.played()
-		next.halt()
-	}
-	paid := h.w.paidFor(h.cfg.Spool, copied)
-	known.Bug(t, paid < 3601, "%g s are counted of 3600", paid)
 }
 
 func TestKnownIssueAThumbnailInALargeChunkDoesNotComeOverCellular(t *testing.T) {

@@ -211,3 +211,31 @@ func TestAViewThatNoMeterHasDatedIsAsOldAsItsFile(t *testing.T) {
 	require.Equal(t, http.StatusOK, w.call(http.MethodPut, r.address()+view, `{"shown":3600}`).StatusCode)
 	require.InDelta(t, 3600, r.played(), 1e-6)
 }
+
+func TestACopyOfASpoolDoesNotCountWhatWaitedAgain(t *testing.T) {
+	h, copied := readAhead(newWorld(t), 60, asBrowser, true), t.TempDir()
+	h.letPass(3600)
+	h.halt()
+	require.NoError(t, os.CopyFS(copied, os.DirFS(h.cfg.Spool)))
+	for _, spool := range []string{h.cfg.Spool, copied, copied} {
+		next := h.w.rider(withSpool(spool))
+		next.played()
+		next.halt()
+	}
+	require.InDelta(t, 3600, h.w.paidFor(h.cfg.Spool, copied), 1)
+}
+
+func TestWhatWaitedInAMovedSpoolCountsAtItsPlayersNextRequest(t *testing.T) {
+	inVirtualTime(t, func(t *testing.T) {
+		h, moved := readAhead(newTown(t), 60, asBrowser, true), t.TempDir()
+		h.letPass(3600)
+		h.halt()
+		require.NoError(t, os.CopyFS(moved, os.DirFS(h.cfg.Spool)))
+		h.rider = h.w.rider(withSpool(moved)).goToSite()
+		h.view = h.address() + "/views/" + path.Base(h.view) + "/"
+		require.Zero(t, h.played())
+		h.read(59)
+		h.halt()
+		require.InDelta(t, 3600, h.w.paidFor(moved), 1)
+	})
+}

@@ -16,8 +16,8 @@ Every view that was begun with `reports=1` is remembered.
 
 ## Cost
 
-One more key in a saved passage. A report that comes after 1,024 later views have ended still only says where to count from: no finite memory can tell it from a repeat.
+One more key in a saved passage. A report that comes after 1,024 later views have ended does not count: no finite memory can tell it from a repeat. It got a 200 all the same, so its app took the time for saved. It now gets a 410, and so does each later one, since a repeat of the first would otherwise be confirmed.
 
 ## Test
 
-`TestTheFirstReportOfAnEndedViewCountsOnATabletThatHasForgottenOthers` in tablet, and `TestKnownIssueAReportAfterAThousandLaterViewsIsLost` for what is left.
+`TestTheFirstReportOfAnEndedViewCountsOnATabletThatHasForgottenOthers` in tablet, and `TestAReportAfterAThousandLaterViewsIsRefused`.

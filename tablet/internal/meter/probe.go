@@ -59,9 +59,9 @@ func (c *Viewing) LetPass(seconds float64) {
 
 // EndView notes a view as ended, for the next save.
 func (c *Viewing) EndView(id string) {
-	c.endedPassage(id)
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	c.noteEnded(id)
 	c.changed = true
 }
 

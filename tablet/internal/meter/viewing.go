@@ -8,10 +8,12 @@ import (
 	"log/slog"
 	"maps"
 	"math/rand/v2"
+	"path/filepath"
 	"slices"
 	"sync"
 	"time"
 
+	"velmora.example/roadside.git/internal/base/boot"
 	"velmora.example/roadside.git/internal/model/viewing"
 	"velmora.example/roadside.git/tablet/internal/spool"
 	"velmora.example/roadside.git/tablet/internal/task"
@@ -47,6 +49,8 @@ type savedMeter struct {
 	// Credits are by seat.
 	Credits     map[string]savedCredit `cbor:"10,keyasint,omitempty"`
 	ReserveUsed float64                `cbor:"11,keyasint,omitempty"`
+	// Place is where the file was written. Release 6 saved none.
+	Place string `cbor:"12,keyasint,omitempty"`
 }
 
 // Viewing counts viewing time by title. A passage changes only under both of its locks.
@@ -60,10 +64,12 @@ type Viewing struct {
 	saving, mu sync.Mutex
 	meter      viewing.Meter
 	run        uint64
-	unread     []string
-	ended      []string
-	forgets    bool
-	passages   map[string]*viewing.Passage
+	// place is what savedMeter.Place gets.
+	place    string
+	unread   []string
+	ended    []string
+	forgets  bool
+	passages map[string]*viewing.Passage
 	// credits has those of passengers' views.
 	credits map[*viewing.Passage]*Credit
 	reserve balance
@@ -87,6 +93,7 @@ func (c *Viewing) recall(views map[string]time.Time) {
 	if c.spool.Folder() == "" {
 		return
 	}
+	c.place = placeOf(c.spool)
 	var latest savedMeter
 	for _, name := range append(c.spool.ListTwins(ViewingSuffix), OldViewingFile) {
 		saved, err := spool.LoadTwins[savedMeter](c.spool, name)
@@ -107,6 +114,7 @@ func (c *Viewing) recall(views map[string]time.Time) {
 	c.ended, c.forgets = latest.Ended, latest.Forgets
 	c.recallCredits(&latest)
 	c.clock.notePassed(time.Unix(latest.Passed, 0))
+	mayBeCopy := latest.Place != "" && latest.Place != c.place
 	ids := slices.AppendSeq(slices.Clone(c.ended), maps.Keys(views))
 	for id, passage := range latest.Passages {
 		if passage.MayCountMore() && !slices.Contains(ids, id) { // It has ended since that save.
@@ -117,12 +125,19 @@ func (c *Viewing) recall(views map[string]time.Time) {
 	for _, id := range ids {
 		passage, known := latest.Passages[id]
 		passage.Unsure = passage.Unsure || lost
+		passage.Playtime.PlaysOn = passage.Playtime.PlaysOn && !mayBeCopy // Its player's next request shows which copy it has.
 		if known || lost {
 			c.passages[id] = &passage
 		}
 	}
 	c.changed = len(c.passages) > 0
 	c.dateViews(views)
+}
+
+// placeOf names a spool's folder, its machine and that machine's boot. No two running copies of a spool share one.
+func placeOf(store *spool.Store) string {
+	folder, _ := filepath.Abs(store.Folder()) // The boot alone tells machines apart.
+	return boot.ID() + ":" + folder
 }
 
 // dateViews has the time of a view whose beginning no meter's file has run from the last write of its own file.
@@ -160,11 +175,14 @@ func (c *Viewing) Forget(id string) {
 	c.changed = true
 }
 
-// endedPassage gives the passage of a view that has ended. One that may have been forgotten must not count again.
+// endedPassage gives the passage of a view that has ended, or nil for one that may have been forgotten.
 func (c *Viewing) endedPassage(id string) *viewing.Passage {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.passages[id] = cmp.Or(c.passages[id], &viewing.Passage{Unsure: c.forgets, Playtime: viewing.Playtime{At: c.now() - strangersAge}})
+	if c.passages[id] == nil && c.forgets {
+		return nil
+	}
+	c.passages[id] = cmp.Or(c.passages[id], &viewing.Passage{Playtime: viewing.Playtime{At: c.now() - strangersAge}})
 	c.noteEnded(id)
 	return c.passages[id]
 }
@@ -219,7 +237,7 @@ func (c *Viewing) writeMeter(file *savedMeter) error {
 func (c *Viewing) takeChanges() *savedMeter {
 	c.changed = false
 	file := &savedMeter{Meter: *c.meter.Clone(), Run: c.run, Unread: c.unread, Ended: slices.Clone(c.ended), Forgets: c.forgets}
-	file.Passed = c.clock.lastPassed().Unix()
+	file.Passed, file.Place = c.clock.lastPassed().Unix(), c.place
 	c.putCredits(file)
 	file.Passages = map[string]viewing.Passage{}
 	for id, passage := range c.passages {

@@ -169,9 +169,16 @@ func (v *Watch) CountProgress(p Progress) error {
 	return v.meter.count(v.passage, p.advance(v.showing(p.At)))
 }
 
+// ErrForgotten is the answer to a report that can't be told from a repeat.
+var ErrForgotten = errors.New("the tablet no longer knows what it has counted of it, so this report does not count")
+
 // CountEnded is the same for a view that has ended, whose player goes on showing what it has in hand.
 func (c *Viewing) CountEnded(id string, p Progress) error {
-	return c.count(c.endedPassage(id), p.advance(viewing.Picture{Title: p.Title}))
+	passage := c.endedPassage(id)
+	if passage == nil {
+		return ErrForgotten
+	}
+	return c.count(passage, p.advance(viewing.Picture{Title: p.Title}))
 }
 
 // NotePresent takes a sign that the player was there until now.

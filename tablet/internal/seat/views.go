@@ -190,7 +190,11 @@ var ErrNoReports = errors.New("this view was not begun with ?reports=1")
 func (n *Views) TakeProgress(ctx context.Context, id string, p meter.Progress) error {
 	view, err := n.Use(ctx, id)
 	if errors.Is(err, ErrViewEnded) && p.Title != "" && viewID.MatchString(id) && n.credit == nil { // A passenger could name another's view.
-		return blameDisk(n.cfg.Viewing.CountEnded(id, p))
+		err = n.cfg.Viewing.CountEnded(id, p)
+		if errors.Is(err, meter.ErrForgotten) {
+			return fmt.Errorf("%w: %w", ErrViewEnded, err)
+		}
+		return blameDisk(err)
 	}
 	if err != nil {
 		return err
