@@ -121,6 +121,19 @@ It took all that they were sent, and their own account still paid them: 227 GB w
 On real processes, 20 tablets on one credential with no vehicle's name fetched 10.01 GB from three nodes in about a minute, and the leader was killed half-way.
 By time and seats, 6.12 GB had been counted four minutes after the start, and the credential was named. By what was sent, all but the last 40 kB were counted after 103 s, and nothing was named. Each is one run.
 
+### Then with an end to what time earns
+
+25 Mbps for good is 8 TB a month, and a stolen access point that made up names had 400 Mbps, or 130 TB. But time's credit is only for bytes that an earlier leader knew of, and a tablet has at most ten minutes of those.
+
+| option | why, or why not |
+| --- | --- |
+| A lower rate | A box's honest backlog of 12 GB would wait for days |
+| Credit only in a leader's first hour | A bus that was parked over the change claims in the morning |
+| **The same rate, up to 30 GB that were not sent, which come back at 100 kbps** | Chosen. An access point has the same sum for all the names that it brings, and what was sent passes it freely |
+
+An account is kept until that sum is back, since an hour's silence used to buy a new 4 GB. In a test, a month of made-up claims adds under 70 GB, by a tablet or by a site.
+The cost is that a credential whose tablets spend over 1 GB a day on handshakes, reports and licences needs four times as much in films to cover that. Otherwise the rest waits, and the status names it.
+
 ## The passengers' figures
 
 These are only five minutes' sample, so their excess is dropped. The leader bounds them by vehicle, and by the access point or address for a tablet that gives no vehicle, or many (`experience.seats`).
@@ -130,10 +143,10 @@ To bound them by credential, an access point would have to send its name beside 
 
 - A player other than ffmpeg that has read to the film's end, and is closed, is counted to the end. Of real players only hls.js is known to read more than a minute ahead: up to 60 MB or 600 s.
 - A player that reads far ahead at the ordinary speed counts up to twice its time, since it might be playing at twice the speed.
-- A copy of a spool in which time is waiting counts that time again. Make an image of a tablet five minutes after its last film, or without its spool.
-- A faulty tablet can still add 8 TB in a month, if nobody reads the status. On a shared credential, or with none, it can also take the quarter, and its fellows' claims may then wait behind its own.
-- If a new leader finds a credential with over 4 GB unclaimed and no more traffic, the rest is counted at 25 Mbps, and the status names it meanwhile.
-- A stolen access point that makes up names can add 400 Mbps.
+- A copy of a spool could not be told from a restart, and counted the waiting time again. The meter now saves its boot and folder, and anywhere else that time counts only at its player's next request. So a reboot loses the rest of a film that a player on another device had read to its end.
+- A faulty tablet can still add 30 GB under each leader and 1 GB a day, if nobody reads the status. On a shared credential, or with none, it can also take the quarter, and its fellows' claims may then wait behind its own.
+- If a new leader finds a credential with over 4 GB unclaimed and no more traffic, the rest is counted at 25 Mbps up to 30 GB, and the status names it meanwhile.
+- A stolen access point that makes up names can add as much. With real names it can also claim what those were sent, before they do.
 
 ## Tests
 

@@ -143,7 +143,7 @@ func viewingCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:     "viewing",
 		Short:   "Export each title's viewing time, month by month, as CSV",
-		Long:    "Viewing gives the seconds of each title that players were given. Months go by UTC. A tablet sends its share every\nfive minutes and after each view, or when it is next connected. Time on whose month its clock and the origin's\ndisagreed has rows of its own, as in 2030-01/2030-03, in the export of the second month.",
+		Long:    "Viewing gives the seconds of each title that players were given. Months go by UTC. A tablet sends its share every\nfive minutes and after each view, or when it is next connected. Time on whose month its clock and the origin's\ndisagreed has rows of its own, as in 2030-01/2030-03, in the export of the second month. So has time that may be a\nrepeat, since the origin has lost its record of what tablets had sent: unsure/2030-01.",
 		Example: "  roadside viewing --month 2030-01 > january.csv",
 		Args:    cobra.NoArgs,
 	}

@@ -23,8 +23,10 @@ None until marks are lost. From then until a mend, each save has up to 131,072 s
 
 ## What is left
 
-If the marks never come back, nothing tells a repeat from a first statement. Only the latest loss is remembered, and only that many statements.
+If the marks never come back, nothing tells a repeat from a first statement. So the export shows those statements' time apart, as `unsure/2030-01`. A mend ends that. Statements beyond that number are booked apart for good, and no month after the loss has any.
+
+Cellular has no such rows, and a repeat adds at most a tablet's last minutes. Only the latest loss is remembered.
 
 ## Tests
 
-`TestViewingThatIsSentAgainBeforeAMendCountsOnce`, which counted 12 s of 8 before, and `TestMarksThatComeBackTakeOutJustWhatWasRepeated`.
+`TestViewingThatIsSentAgainBeforeAMendCountsOnce`, which counted 12 s of 8 before, `TestViewingThatMayBeARepeatIsShownApart` and `TestMarksThatComeBackTakeOutJustWhatWasRepeated`.

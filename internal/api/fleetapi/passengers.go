@@ -124,6 +124,7 @@ type Group struct {
 // Viewing is the time for which a title was watched in one month, by UTC.
 type Viewing struct {
 	// Month is two, as in 2030-01/2030-03, for time on which a tablet's clock and the origin's disagreed.
+	// It is as in unsure/2030-01 for time that may have been counted before.
 	Month   string  `json:"month"`
 	Title   string  `json:"title"`
 	Seconds float64 `json:"seconds"`

@@ -4,8 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/require"
-
 	"velmora.example/roadside.git/internal/base/known"
 )
 
@@ -30,19 +28,6 @@ func TestKnownIssueAChangeOfLanguageWithinThePictureCountsAsARewind(t *testing.T
 		}
 	}
 	known.Bug(t, counted == 40, "%g s are counted of 40", counted)
-}
-
-func TestKnownIssueARepeatCountsTwiceIfTheMarksAreLostForGood(t *testing.T) {
-	claim := &Claim{Meter: 7, Statements: []Statement{{1, []Entry{{Month: "2030-03", Title: "film", Seconds: 4}}}}}
-	without := NewLedger(nil)
-	without.DoWithout(&Unchecked{})
-	var counted float64
-	for _, l := range []*Ledger{NewLedger(nil), without} {
-		_, err := l.Take(today, Sender{Credential: "tablet/bus"}, claim, Unpublished{})
-		require.NoError(t, err)
-		counted += l.Batch(today).Months["2030-03"]["film"]
-	}
-	known.Bug(t, counted == 4, "%g s are counted of 4", counted)
 }
 
 func TestKnownIssueAPlayerThatReadsFarAheadCountsTwiceItsTime(t *testing.T) {

@@ -56,7 +56,7 @@ type Ledger struct {
 	allowed allowances
 	modems  modems
 	// unchecked is nil unless earlier marks are lost.
-	unchecked *Unchecked
+	unchecked, savedUnchecked *Unchecked
 }
 
 // A Batch is what to save, all or nothing: time to add to each book, bytes to add to each month, and marks to replace the old.
@@ -123,16 +123,17 @@ func (l *Ledger) Take(clock time.Time, from Sender, c *Claim, unpublished Unpubl
 		l.counted[c.Meter] = Mark{Number: s.Number, Day: dayOf(now)}
 		l.unsaved = true
 		taken := Taken{Meter: c.Meter, Statement: s, Clock: c.Clock, Now: now.Unix(), Unpublished: unpublished}
-		l.enter(taken, 1)
-		if l.saved[c.Meter].Number == 0 {
-			l.unchecked.note(taken)
+		if l.saved[c.Meter].Number == 0 && l.unchecked.note(taken) {
+			l.enter(taken, 1, UnsurePrefix)
+		} else {
+			l.enter(taken, 1, "")
 		}
 	}
 	return receipt, nil
 }
 
-// enter adds a statement to the books, or with a sign of -1 takes it out.
-func (l *Ledger) enter(taken Taken, sign int64) {
+// enter adds a statement to the books, or with a sign of -1 takes it out. prefix goes before each period of time.
+func (l *Ledger) enter(taken Taken, sign int64, prefix string) {
 	now := time.Unix(taken.Now, 0)
 	for _, e := range taken.Statement.Entries {
 		if e.isCellular() {
@@ -140,7 +141,7 @@ func (l *Ledger) enter(taken Taken, sign int64) {
 			continue
 		}
 		e.Seconds *= float64(sign)
-		l.file(now, periodOf(e.Month, taken.Clock, now), e, taken.Unpublished)
+		l.file(now, prefix+periodOf(e.Month, taken.Clock, now), e, taken.Unpublished)
 	}
 }
 
@@ -206,7 +207,7 @@ func (l *Ledger) forget(now time.Time) {
 }
 
 // Saved lets receipts cover a batch.
-func (l *Ledger) Saved(b *Batch) { l.saved = b.Marks }
+func (l *Ledger) Saved(b *Batch) { l.saved, l.savedUnchecked = b.Marks, b.Unchecked }
 
 // Unsaved puts back a batch that surely was not saved.
 func (l *Ledger) Unsaved(b *Batch) {

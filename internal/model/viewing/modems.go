@@ -14,12 +14,15 @@ const (
 	// MostSeats is how many passengers one device can serve at once.
 	MostSeats = 40
 	// SeatRate is the bytes that one seat can spend in a second: 25 Mbps, which is the largest picture at twice the speed, twice over.
-	// A credential may claim as much beyond what it was sent.
+	// A credential may claim no faster beyond what it was sent.
 	SeatRate = 25e6 / 8
 	// wayRate is the most that one access point can bring: 400 Mbps.
 	wayRate = 400e6 / 8
 	// modemLead is what may be claimed at once. It is the five minutes between two claims, at over 100 Mbps.
 	modemLead = 4e9
+	// mostUnseen is all that may be claimed beyond what was sent, by one credential or through one access point. It is what
+	// the fastest modem can have in hand when the leader changes. It comes back at unseenRate, which is 100 kbps.
+	mostUnseen, unseenRate = wayRate * float64(longestGap/time.Second), 1e5 / 8
 	// sentWorth is what may be claimed for a byte sent. The rest is for headers, requests and licences, and works
 	// off a backlog whose bytes only an earlier leader was told of.
 	sentWorth = 1.25
@@ -27,7 +30,7 @@ const (
 	sentFades = 24 * time.Hour
 	// longestGap is the most of a silence that earns anything. A tablet that spends cellular claims twice as often.
 	longestGap = 10 * time.Minute
-	// An account is forgotten after a silence of modemsKept, once under leastSent is left to claim.
+	// An account is forgotten after a silence of modemsKept, once under leastSent is left to claim and nothing is unseen.
 	modemsKept, leastSent = time.Hour, 1e6
 )
 
@@ -51,6 +54,8 @@ type account struct {
 	// no name have taken bytes that a named one has then claimed too.
 	sent, credit float64
 	at           time.Time
+	// unseen is what has lately been counted with nothing sent to show for it.
+	unseen float64
 	// awaited is the largest statement that waits. The credit is saved up for that, and otherwise goes back to modemLead.
 	awaited float64
 }
@@ -78,15 +83,15 @@ func (l *Ledger) NoteSent(now time.Time, sent Sent) {
 // spend takes a claim's next bytes from its accounts, unless they could not have been spent by now.
 func (m modems) spend(now time.Time, from Sender, bytes float64) (excess Excess) {
 	own := m.earn(now, modem{tablet: from.Tablet}, SeatRate)
-	accounts := []*account{own}
+	accounts, unseen := []*account{own}, bytes-own.covers(bytes)
 	if from.Host == "" { // An access point is believed about names, so a stolen one could make them up.
 		way := m.earn(now, modem{way: from.Credential}, wayRate)
 		accounts = append(accounts, way)
-		if way.credit < bytes {
+		if way.credit < bytes || way.unseen+unseen > mostUnseen {
 			excess = ExcessOfWay
 		}
 	}
-	if own.covers(bytes)+own.credit < bytes {
+	if own.credit < unseen || own.unseen+unseen > mostUnseen {
 		excess = ExcessOfTablet
 	}
 	if excess != NoExcess {
@@ -100,20 +105,27 @@ func (m modems) spend(now time.Time, from Sender, bytes float64) (excess Excess)
 	}
 	for _, a := range accounts {
 		a.pay(bytes)
+		a.unseen += unseen
 	}
 	return NoExcess
 }
 
 func (m modems) earn(now time.Time, of modem, rate float64) *account {
 	a := cmp.Or(m[of], &account{credit: modemLead, at: now})
-	a.sent = a.sentAt(now)
+	a.sent, a.unseen = a.sentAt(now), a.unseenAt(now)
 	a.credit = min(a.credit, max(modemLead, a.awaited)) + rate*min(max(now.Sub(a.at), 0), longestGap).Seconds()
 	a.at, m[of] = now, a
 	return a
 }
 
 func (m modems) forget(now time.Time) {
-	maps.DeleteFunc(m, func(_ modem, a *account) bool { return now.Sub(a.at).Abs() > modemsKept && a.sentAt(now) < leastSent })
+	maps.DeleteFunc(m, func(_ modem, a *account) bool {
+		return now.Sub(a.at).Abs() > modemsKept && a.sentAt(now) < leastSent && a.unseenAt(now) == 0
+	})
+}
+
+func (a *account) unseenAt(now time.Time) float64 {
+	return max(a.unseen-unseenRate*max(now.Sub(a.at), 0).Seconds(), 0)
 }
 
 // sentAt lets what may be claimed fade, but no debt.

@@ -251,3 +251,35 @@ func TestWhatStrangersWereSentIsCountedOnce(t *testing.T) {
 	require.Equal(t, NoExcess, spendAt(t, l, 0, stranger, 1, most))
 	require.Equal(t, ExcessOfTablet, spendAt(t, l, 0, stranger, 2, 1))
 }
+
+func TestAMonthOfMadeUpClaimsAddsUnderSeventyGigabytes(t *testing.T) {
+	for name, from := range map[string]func(claim int) Sender{
+		"a faulty tablet":  func(n int) Sender { return Sender{Credential: fmt.Sprint("ap/", n%50), Tablet: "bus"} },
+		"one with no name": func(int) Sender { return Sender{Host: "10.0.0.1"} },
+		"a stolen site":    func(n int) Sender { return Sender{Credential: "ap/north", Tablet: fmt.Sprint(n)} },
+	} {
+		for _, every := range []time.Duration{20 * time.Minute, 2 * modemsKept} {
+			l, counted := NewLedger(nil), int64(0)
+			for n := range int(30 * day / every) {
+				after := time.Duration(n) * every
+				spendAt(t, l, after, from(n), uint64(n), 3e9)
+				if batch := l.Batch(today.Add(after + every - time.Second)); batch != nil {
+					counted += batch.Cellular.Total()
+					l.Saved(batch)
+				}
+			}
+			require.Less(t, counted, int64(70e9), name)
+		}
+	}
+}
+
+func TestAnAccessPointThatHasBroughtTooMuchStillBringsWhatWasSent(t *testing.T) {
+	l := NewLedger(nil)
+	for n := range 60 {
+		spendAt(t, l, time.Duration(n)*time.Minute, Sender{Credential: "ap/north", Tablet: fmt.Sprint(n)}, uint64(n), 1e9)
+	}
+	from := Sender{Credential: "ap/north", Tablet: "sound"}
+	require.Equal(t, ExcessOfWay, spendAt(t, l, time.Hour, from, 100, 1e9))
+	l.NoteSent(today.Add(time.Hour), Sent{"sound": 1e9})
+	require.Equal(t, NoExcess, spendAt(t, l, time.Hour, from, 100, 1e9))
+}

@@ -13,6 +13,8 @@ const (
 	clockSlack = 5 * time.Minute
 	// apartPrefix, and the origin's month, name a book of time that is kept apart.
 	apartPrefix = "?/"
+	// UnsurePrefix, and a period, name time that may have been counted before, as in unsure/2030-01.
+	UnsurePrefix = "unsure/"
 )
 
 // ClocksAgree compares the readings of two clocks at one moment.
@@ -54,4 +56,15 @@ func ReadName(book, name string) (period, title string) {
 	}
 	period, title, _ = strings.Cut(name, " ")
 	return period, title
+}
+
+// AddBook adds a book to totals that are by period.
+func AddBook(totals map[string]Seconds, book string, names Seconds) {
+	for name, seconds := range names {
+		period, title := ReadName(book, name)
+		if totals[period] == nil {
+			totals[period] = Seconds{}
+		}
+		totals[period][title] += seconds
+	}
 }

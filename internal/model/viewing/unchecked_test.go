@@ -2,6 +2,7 @@ package viewing
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 )
@@ -29,4 +30,24 @@ func TestMarksThatComeBackTakeOutJustWhatWasRepeated(t *testing.T) {
 	mended := next.Batch(today)
 	require.Equal(t, Bytes{"2030-03": 1500}, lost.Cellular.Plus(again.Cellular).Plus(mended.Cellular))
 	require.Nil(t, mended.Unchecked)
+}
+
+func TestWithoutMarksOnlyTimeThatCouldBeARepeatIsUnsure(t *testing.T) {
+	l, nextMonth := NewLedger(nil), today.AddDate(0, 1, 0)
+	l.DoWithout(&Unchecked{})
+	watch := func(at time.Time, meter, number uint64) *Batch {
+		statement := Statement{number, []Entry{{Month: MonthOf(at), Title: "film", Seconds: 4}}}
+		_, err := l.Take(at, Sender{Credential: "tablet/bus"}, &Claim{Meter: meter, Statements: []Statement{statement}}, Unpublished{})
+		require.NoError(t, err)
+		batch := l.Batch(at)
+		l.Saved(batch)
+		return batch
+	}
+	watch(today, 7, 1)
+	watch(today, 7, 2)
+	watch(nextMonth, 8, 1)
+	require.Equal(t, map[string]Seconds{"2030-03": {"film": 4}}, l.Unsure())
+
+	l.DoWithout(&Unchecked{Statements: make([]Taken, mostUnchecked)})
+	require.Equal(t, map[string]Seconds{"?/2030-03": {"unsure/2030-03 film": 4}}, watch(today, 9, 1).Months, "one that can't be kept to check")
 }

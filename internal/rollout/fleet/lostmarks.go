@@ -1,6 +1,8 @@
 package fleet
 
 import (
+	"maps"
+
 	"velmora.example/roadside.git/internal/keep/blob"
 	"velmora.example/roadside.git/internal/media/title"
 	"velmora.example/roadside.git/internal/model/viewing"
@@ -74,4 +76,30 @@ func (v *viewingTime) takeBackMarks() error {
 		l.TakeBack(found)
 		return nil
 	})
+}
+
+// setUnsureApart gives the time that the lost marks might show to be a repeat periods of its own. A period whose
+// earlier totals are lost too has nothing for it to repeat. It needs v.archive.writing.
+func (v *viewingTime) setUnsureApart(totals map[string]viewing.Seconds, incomplete map[string]bool) error {
+	var unsure map[string]viewing.Seconds
+	err := v.withLedger(func(l *viewing.Ledger) error {
+		unsure = l.Unsure()
+		return nil
+	})
+	const rounding = 1e-4
+	for period, titles := range unsure {
+		sure, apart := totals[period], viewing.Seconds{}
+		if sure == nil || incomplete[period] {
+			continue
+		}
+		for name, seconds := range titles {
+			if sure[name] > 0 {
+				apart[name] = min(seconds, sure[name])
+				sure[name] -= apart[name]
+			}
+		}
+		maps.DeleteFunc(sure, func(_ string, seconds float64) bool { return seconds < rounding })
+		totals[viewing.UnsurePrefix+period] = apart.Plus(totals[viewing.UnsurePrefix+period])
+	}
+	return err
 }

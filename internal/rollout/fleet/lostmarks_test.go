@@ -10,9 +10,12 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"velmora.example/roadside.git/internal/api/fleetapi"
 	"velmora.example/roadside.git/internal/keep/backup"
 	"velmora.example/roadside.git/internal/keep/origin/catalogue"
 	"velmora.example/roadside.git/internal/keep/origin/origintest"
+	"velmora.example/roadside.git/internal/media/title"
+	"velmora.example/roadside.git/internal/model/viewing"
 	"velmora.example/roadside.git/internal/rollout/fleet"
 )
 
@@ -70,4 +73,39 @@ func TestALostMonthIsWrittenOffUntilItsDiskIsPutBack(t *testing.T) {
 		}, origintest.Patience, time.Second)
 		require.Equal(t, filmWatched(8), r.watchFilm(2))
 	})
+}
+
+func TestViewingThatMayBeARepeatIsShownApart(t *testing.T) {
+	origintest.InVirtualTime(t, func(t *testing.T) {
+		r, dir := newOrigin(t, 1, fleet.Config{}), t.TempDir()
+		r.watchFilm(1)
+		saved, err := backup.Save(t.Context(), r.Operator, r.Authority.Bundle, dir)
+		require.NoError(t, err)
+		r.lose(catalogue.Blobs, r.marksAmong(saved.Blobs))
+		month := viewing.MonthOf(time.Now())
+		unsure := fleetapi.Viewing{Month: "unsure/" + month, Title: "film", Seconds: 4}
+		require.Equal(t, append(filmWatched(4), unsure), r.watchFilm(1))
+		r.Stop(0)
+		r.StartAll()
+		require.Equal(t, append(filmWatched(8), unsure), r.watchFilm(2))
+		rows, err := r.client.Viewing(t.Context(), month)
+		require.NoError(t, err)
+		require.Contains(t, rows, unsure)
+		r.mendFrom(dir)
+		require.Equal(t, filmWatched(8), r.watchFilm(2))
+	})
+}
+
+// marksAmong finds the blob of the meters' marks.
+func (r *rig) marksAmong(blobs []title.Hash) title.Hash {
+	for _, digest := range blobs {
+		packed, err := r.Operator.Blob(r.t.Context(), digest)
+		require.NoError(r.t, err)
+		var marks struct{ Spares map[title.Hash][]byte }
+		if fleetapi.Unpack(packed, &marks) == nil && len(marks.Spares) > 0 {
+			return digest
+		}
+	}
+	require.FailNow(r.t, "no blob has the marks")
+	return title.Hash{}
 }

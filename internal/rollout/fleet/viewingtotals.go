@@ -33,6 +33,10 @@ func (v *viewingTime) listViewing(r *http.Request) ([]fleetapi.Viewing, error) {
 	if err != nil {
 		return nil, err
 	}
+	err = v.setUnsureApart(totals, incomplete)
+	if err != nil {
+		return nil, err
+	}
 	rows := []fleetapi.Viewing{}
 	for period := range incomplete {
 		if len(totals[period]) == 0 {
@@ -79,13 +83,7 @@ func (v *viewingTime) readTotals(ctx context.Context, month string) (totals map[
 		if err != nil {
 			return nil, nil, err
 		}
-		for name, seconds := range part {
-			period, title := viewing.ReadName(book, name)
-			if totals[period] == nil {
-				totals[period] = viewing.Seconds{}
-			}
-			totals[period][title] += seconds
-		}
+		viewing.AddBook(totals, book, part)
 	}
 	return totals, incomplete, nil
 }
