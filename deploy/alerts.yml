@@ -30,7 +30,7 @@ groups:
           and on () max(roadside_origin_titles) > 0
         for: 12h
         labels: {severity: ticket}
-        annotations: {summary: "The origin has no whole backup from the last day{{ with $labels.folder }} in {{ . }}{{ end }}"}
+        annotations: {summary: "The origin has no whole backup from the last day {{- with $labels.folder }} in {{ . }}{{ end }}"}
 
   - name: roadside-fleet
     rules:

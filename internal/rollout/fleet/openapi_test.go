@@ -84,6 +84,7 @@ func TestTheOriginKeepsToItsOpenAPIDescription(t *testing.T) {
 	t.Parallel()
 	r, ctx := newTown(t, 1, fleet.Config{}), t.Context()
 	r.publishHeld()
+	require.NoError(t, r.Operator.WatchBackup(t.Context(), "far"))
 	draft, objects := origintest.Draft("sequel", 50, chunks, chunkBytes)
 	card := title.NewObject(title.Card{Synopsis: "More"}.Encode())
 	draft.Tracks = append(draft.Tracks, title.Track{Playlist: title.CardTrack, Chunks: []title.Chunk{{Hash: card.Hash, Size: int32(len(card.Data)), Micros: 1}}})

@@ -33,7 +33,7 @@ const (
 var originAccess = access{
 	anyone:                       {"GET /healthz", "GET /readyz", "GET /v1/keys", "POST /v1/keys/renew", "POST /v1/enrol"},
 	"operator monitor publisher": {"GET /v1/openapi.json", "GET /v1/titles", "GET /v1/title", "GET /v1/lease", "GET /v1/withheld/reopen"},
-	"operator monitor":           {"GET /v1/nodes", "GET /metrics", "GET /console/"},
+	"operator monitor":           {"GET /v1/nodes", "GET /metrics", "GET /console/", "GET /v1/backups"},
 	"operator publisher": {
 		"GET /v1/title/manifest", "GET /v1/title/card", "POST /v1/missing", "POST /v1/upload",
 		"POST /v1/title/claim", "POST /v1/title/unclaim", "POST /v1/title/commit",
@@ -41,7 +41,7 @@ var originAccess = access{
 	"operator": {
 		"POST /v1/title/withdraw", "POST /v1/title/purge", "POST /v1/sweep", "POST /v1/lease", "POST /v1/credentials/tokens", "POST /v1/credentials/revoke",
 		"GET /v1/keys/holders", "GET /v1/keys/revoked", "GET /v1/audit", "GET /v1/audit/mark", "GET /v1/backup", "POST /v1/backup", "POST /v1/download", "GET /v1/lost",
-		"GET /v1/withheld/unconfirmed", "POST /v1/withheld/reopen", "POST /v1/title/let-back", "POST /v1/keys/vouch",
+		"GET /v1/withheld/unconfirmed", "POST /v1/withheld/reopen", "POST /v1/title/let-back", "POST /v1/keys/vouch", "POST /v1/backups", "POST /v1/backups/forget",
 	},
 	// A node passes these on to the leader under its own credential.
 	"operator monitor origin": {

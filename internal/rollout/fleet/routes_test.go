@@ -249,6 +249,7 @@ func TestEveryCommandTakesEffectOnce(t *testing.T) {
 	t.Parallel()
 	r, ctx := newTown(t, 3, fleet.Config{}), t.Context()
 	r.publishHeld()
+	require.NoError(t, r.Operator.WatchBackup(t.Context(), "far"))
 	r.publish("sequel", 50)
 	r.settle()
 	var link lossyLink
