@@ -4,6 +4,7 @@ import (
 	"context"
 	"net"
 	"net/http"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -52,8 +53,9 @@ func TestNoCommandThatFirstArrivesLateUndoesAChangeSince(t *testing.T) {
 		<-late
 
 		for _, route := range operatorRoutes(city) {
-			// A title's commands name its count of changes, and a sweep or a reopening undoes nothing.
-			undoesNothing := strings.Contains(route.pattern, originapi.PathSweep) || strings.Contains(route.pattern, originapi.PathReopen)
+			// A title's commands name its count of changes, and these others undo no command.
+			undoesNothing := slices.Contains([]string{originapi.PathSweep, originapi.PathReopen, originapi.PathVouch, originapi.PathForgetBackup},
+				strings.TrimPrefix(route.pattern, "POST "))
 			if route.changes && !strings.Contains(route.pattern, originapi.PathTitle) && !undoesNothing {
 				_, err := route.call(earlier, r.Operator)
 				assert.Equal(t, http.StatusPreconditionFailed, wire.Status(err), "%s: %v", route.pattern, err)

@@ -76,24 +76,23 @@ func TestALostMonthIsWrittenOffUntilItsDiskIsPutBack(t *testing.T) {
 }
 
 func TestViewingThatMayBeARepeatIsShownApart(t *testing.T) {
-	origintest.InVirtualTime(t, func(t *testing.T) {
-		r, dir := newOrigin(t, 1, fleet.Config{}), t.TempDir()
-		r.watchFilm(1)
-		saved, err := backup.Save(t.Context(), r.Operator, r.Authority.Bundle, dir)
-		require.NoError(t, err)
-		r.lose(catalogue.Blobs, r.marksAmong(saved.Blobs))
-		month := viewing.MonthOf(time.Now())
-		unsure := fleetapi.Viewing{Month: "unsure/" + month, Title: "film", Seconds: 4}
-		require.Equal(t, append(filmWatched(4), unsure), r.watchFilm(1))
-		r.Stop(0)
-		r.StartAll()
-		require.Equal(t, append(filmWatched(8), unsure), r.watchFilm(2))
-		rows, err := r.client.Viewing(t.Context(), month)
-		require.NoError(t, err)
-		require.Contains(t, rows, unsure)
-		r.mendFrom(dir)
-		require.Equal(t, filmWatched(8), r.watchFilm(2))
-	})
+	t.Parallel()
+	r, dir := newOrigin(t, 1, fleet.Config{}), t.TempDir()
+	r.watchFilm(1)
+	saved, err := backup.Save(t.Context(), r.Operator, r.Authority.Bundle, dir)
+	require.NoError(t, err)
+	r.lose(catalogue.Blobs, r.marksAmong(saved.Blobs))
+	month := viewing.MonthOf(time.Now())
+	unsure := fleetapi.Viewing{Month: "unsure/" + month, Title: "film", Seconds: 4}
+	require.Equal(t, append(filmWatched(4), unsure), r.watchFilm(1))
+	r.Stop(0)
+	r.StartAll()
+	require.Equal(t, append(filmWatched(8), unsure), r.watchFilm(2))
+	rows, err := r.client.Viewing(t.Context(), month)
+	require.NoError(t, err)
+	require.Contains(t, rows, unsure)
+	r.mendFrom(dir)
+	require.Equal(t, filmWatched(8), r.watchFilm(2))
 }
 
 // marksAmong finds the blob of the meters' marks.
