@@ -59,6 +59,15 @@ Real sites send less, since they leave out what the origin's list has gained mea
 - A restored origin of 4616f6b5 listed each routine purge as a recall. Titles that it purged are held as recalled, and must be let back by name.
 - Without tests, the change deleted 410 lines and added 895, of which the commands and their API are 300.
 
-## What is left
+## What an independent test found
 
-An operator who withdraws a title after the restore and brings it back, or raises its rating, has spoken later than any lost recall. So if a stricter rating is known only to a site that is later still, it is lost. One entry for each title can't hold both words.
+Within half an hour of the landing, on real processes. Each was a place where we had traded safety for convenience.
+
+| find | our mistake | now |
+| --- | --- | --- |
+| A title that the backup had as withdrawn, and only a late site knew to be live again, went at the next routine purge | We doubted an old withdrawal only while the origin was closed | A purge holds any title whose withdrawal is from before the restore |
+| New details for an embargoed title hid a raised rating that a late site brought | A title had one recall, and the present era's outranked all lost ones. We knew of a rarer form, and had listed it as open | The list has a recall for each restored era, under a key of its own. That closed the rarer form too |
+| The manual said to withdraw a postponed title before `reopen`, and the night's purge deleted it | A closed origin refused all dates, and we wrote a way round that | It takes a commit that keeps the version and only narrows its dates |
+
+Their tests are `TestOnlyAWordSinceTheRestoreDeletesAHeldFilm`, `TestNoRecallSinceTheRestoreHidesOneThatALateSiteKnows` and `TestAClosedOriginTakesOnlyStricterDates`. The model had allowed the first two, and no longer does.
+They cost one more command to delete a title that was withdrawn before a restore or a salvage, and an entry for each title and era with a recall.

@@ -152,7 +152,10 @@ func (f *publishFlags) run(cmd *cobra.Command, source string) error {
 		return err
 	}
 
-	if err := awaitOpen(cmd.Context(), client); err != nil {
+	if len(items) != 1 || f.from == "" && f.until == "" { // A closed origin takes one title's stricter dates.
+		err = awaitOpen(cmd.Context(), client)
+	}
+	if err != nil {
 		return err
 	}
 

@@ -23,7 +23,7 @@ func reopenCommand() *cobra.Command {
 		Long: "A restored or salvaged origin lets no view begin, and nothing be published, until most access points have told it\n" +
 			"what was withheld since the backup. It then opens by itself, and until then roadside status names those that it waits for.\n\n" +
 			"This gives them up. A purge, withdrawal, embargo, age limit or revocation that only they know of is undone until\n" +
-			"one of them connects, so first repeat those that you know of. For an embargo, withdraw the title.",
+			"one of them connects, so first repeat those that you know of. For a date, publish the backup's files with --from or --until.",
 		Args: cobra.NoArgs,
 	}
 	return new(operatorFlags).operate(cmd, func(client *originapi.Client, _ []string) error {

@@ -12,7 +12,7 @@ The new version got a lost number, and so the tracks of a purged version. A last
 
 ## Fix
 
-A restored origin takes no commit and no claim until it opens, and the commands wait a minute for that. If a site is later still, the title is [held](../held-titles.md), and comes back under a free number.
+A restored origin takes no new version and no claim until it opens, and the commands wait a minute for that. If a site is later still, the title is [held](../held-titles.md), and comes back under a free number.
 
 ## Test
 

@@ -81,6 +81,8 @@ type Title struct {
 	Changes uint64 `json:"changes"`
 	// Stamps are the origin's own note of the last change of each term. An earlier release left none.
 	Stamps *withheld.Stamps `json:"-" cbor:",omitempty"`
+	// Recalls are as in a withheld.Title.
+	Recalls []withheld.Word `json:"-" cbor:",omitempty"`
 }
 
 // ForecastInUse gives the operator's forecast, or else the publisher's.

@@ -28,7 +28,7 @@ var handBackSeeds = flag.Int("hand-back-seeds", 4, "the number of histories that
 // TestHandBacksFollowTheModel takes a real origin through publishes, new details, last resorts, purges, restores, salvages
 // and rollbacks. Sites hand back late, in any order and in pieces, and lose answers. The model knows only what operators did:
 //
-//   - A title keeps its film, byte for byte, unless an operator has purged it while it was withdrawn by that catalogue's own last word,
+//   - A title keeps its film, byte for byte, unless an operator has purged it while it was withdrawn since the last restore,
 //     or has purged it as held.
 //   - Once a site has handed back, no title is live against the last withdrawal that it knew, or under a lower rating than it knew.
 //   - Whatever is held plays once it is let back.
@@ -135,12 +135,12 @@ func (m *restoreModel) word(word operatorsWord) *operatorsWord {
 	return &word
 }
 
-// opened notes that a title is live with some film. Lifting a withdrawal is the operator's word on its rating too.
+// opened notes that a title is live with some film.
 func (m *restoreModel) opened(before originapi.Title, seed uint64) {
 	m.films[before.Name] = keptFilm{seed: seed}
 	wasPurged := before.State == originapi.Unknown && before.Version > 0
 	if wasPurged || before.State == originapi.Withdrawn && before.Held == "" || before.Held == originapi.HeldTakenDown {
-		m.withdrawals[before.Name], m.ratings[before.Name] = m.word(operatorsWord{}), nil
+		m.withdrawals[before.Name] = m.word(operatorsWord{})
 	}
 }
 
@@ -258,6 +258,7 @@ func (m *restoreModel) restore() {
 	restoreInPlace(m.t, m.c, m.backups[number].dir)
 	require.NoError(m.t, os.RemoveAll(lost)) // Each has etcd's log, of 64 MB.
 	m.films = maps.Clone(m.backups[number].films)
+	m.doubtWithdrawals()
 }
 
 // salvage first takes a snapshot of the disk.
@@ -283,6 +284,14 @@ func (m *restoreModel) salvageStopped() {
 	_, err := origin.Refounding{Storage: m.c.Configs[0].Storage, Bundle: m.c.Authority.Bundle, LastEra: m.eras}.Salvage(m.t.Context())
 	require.NoError(m.t, err)
 	m.c.StartAll()
+	m.doubtWithdrawals()
+}
+
+// doubtWithdrawals begins an era.
+func (m *restoreModel) doubtWithdrawals() {
+	for name, film := range m.films {
+		m.films[name] = keptFilm{seed: film.seed}
+	}
 }
 
 func (m *restoreModel) catchUp() modelSite {
@@ -327,9 +336,6 @@ func (m *restoreModel) meet() {
 	for _, name := range m.names {
 		entry, withdrawal, rating := m.entry(name), m.withdrawals[name], m.ratings[name]
 		m.t.Logf("has handed back: %s is %s %s %d", name, entry.State, entry.Held, entry.Version)
-		if film, exists := m.films[name]; exists && site.knows(withdrawal) && film.withdrawal != withdrawal {
-			m.films[name] = keptFilm{seed: film.seed} // The catalogue's own withdrawal is not the last word.
-		}
 		if entry.State != originapi.Live {
 			continue
 		}

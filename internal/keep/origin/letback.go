@@ -20,7 +20,10 @@ func (p *publisher) letBack(r *http.Request, request originapi.LetBack) (answer 
 	}
 	var manifest *title.Manifest
 	err = p.catalogue.Update(ctx, func() error {
-		edit, err := p.editOnceOpen(request.Change)
+		if err := p.withheld.checkOpen(); err != nil {
+			return err
+		}
+		edit, err := p.catalogue.Library.Edit(request.Change)
 		if err != nil {
 			return err
 		}

@@ -89,7 +89,8 @@ func (p *publisher) commit(r *http.Request, request originapi.Commit) (entry ori
 		return entry, wire.Errorf(http.StatusBadRequest, "a remake can't change a title's dates")
 	}
 	err = p.catalogue.Update(ctx, func() error {
-		edit, err := p.editOnceOpen(request.Change)
+		closed := p.withheld.checkOpen()
+		edit, err := p.catalogue.Library.Edit(request.Change)
 		if err == nil && request.RemakeOf != (title.Hash{}) {
 			err = edit.Remake(request.RemakeOf)
 		}
@@ -105,6 +106,10 @@ func (p *publisher) commit(r *http.Request, request originapi.Commit) (entry ori
 		encoded, err := p.nextVersion(ctx, edit, manifest)
 		if err != nil {
 			return err
+		}
+		// Until a restored origin opens, it can't know what a publish would undo, or which numbers are free.
+		if closed != nil && !edit.OnlyNarrowsDates() {
+			return closed
 		}
 		edit.Forecast = request.Forecast
 		edit.Source, edit.Stamp = request.Source, request.Stamp
@@ -132,15 +137,6 @@ func (p *publisher) commit(r *http.Request, request originapi.Commit) (entry ori
 		p.metrics.published.Inc()
 	}
 	return entry, err
-}
-
-// editOnceOpen begins a new version. Until a restored origin opens, it can't know what that would undo, or which numbers are free.
-func (p *publisher) editOnceOpen(change originapi.Change) (*catalogue.Edit, error) {
-	err := p.withheld.checkOpen()
-	if err != nil {
-		return nil, err
-	}
-	return p.catalogue.Library.Edit(change)
 }
 
 // nextVersion gives the manifest its version and the entry that manifest. A draft with the content

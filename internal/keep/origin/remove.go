@@ -61,9 +61,7 @@ func (m *remover) purge(r *http.Request, request originapi.PurgeRequest) (origin
 				return err
 			}
 		}
-		if m.catalogue.Withheld.IsClosed() {
-			edit.HoldIfInDoubt()
-		}
+		edit.HoldIfInDoubt()
 		for version := uint64(1); version < edit.Purgeable(); version++ {
 			m.config.History.Record(history.Event{Kind: history.Purged, Title: edit.Name, Version: version})
 		}

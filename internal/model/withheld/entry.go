@@ -52,7 +52,7 @@ const (
 	EndDate
 	// Recall and Cull withdraw all that a title has had so far but the version in Ref. Devices only carry them, for a backup
 	// that has another. A Recall says that the others must not be shown. A Cull says only that they are out of date, as
-	// after a routine purge, and so hides no Recall that a restore has lost.
+	// after a routine purge, and so hides no Recall that a restore has lost. Nor does a restored era's Recall, whose Subject is that era.
 	Recall
 	Cull
 	// Horizon stands for the purges that an era's list no longer has: every version from before Until that is not Kept.

@@ -1,6 +1,10 @@
 package withheld
 
-import "slices"
+import (
+	"slices"
+
+	"velmora.example/roadside.git/internal/media/chunk"
+)
 
 // A restored origin can't tell a takedown from a routine purge, nor know that it has heard the last word. So what devices
 // hand back never takes a title's current film. It holds the title: withdrawn, with its bytes kept, until an operator decides.
@@ -36,15 +40,25 @@ func (t Title) Held(reasons Hold) Title {
 	return t
 }
 
-// Lost has the latest entry for each key, of those that devices have handed back.
-type Lost map[Key]Entry
+// Lost is what devices have handed back.
+type Lost struct {
+	// Latest has the latest entry for each key.
+	Latest map[Key]Entry
+	// recalls has those of restored eras, by their titles.
+	recalls map[chunk.TrackID][]Word
+}
 
 // LatestOf takes entries in any order.
 func LatestOf(entries []Entry) Lost {
-	lost := Lost{}
+	lost := Lost{Latest: map[Key]Entry{}, recalls: map[chunk.TrackID][]Word{}}
 	for _, e := range entries {
-		if other, isListed := lost[e.Key]; !isListed || other.Since.Less(e.Since) {
-			lost[e.Key] = e
+		if other, isListed := lost.Latest[e.Key]; !isListed || other.Since.Less(e.Since) {
+			lost.Latest[e.Key] = e
+		}
+	}
+	for _, e := range lost.Latest {
+		if e.Kind == Recall && e.Subject != "" {
+			lost.recalls[e.Track] = append(lost.recalls[e.Track], Word{Since: e.Since, Ref: e.Ref})
 		}
 	}
 	return lost
@@ -62,7 +76,7 @@ func (t Title) Merged(lost Lost) Title {
 		*ours = Word{Since: e.Since, Ref: e.Ref}
 		return true
 	}
-	word := func(kind Kind) Entry { return lost[Key{Kind: kind, Track: t.ID}] }
+	word := func(kind Kind) Entry { return lost.Latest[Key{Kind: kind, Track: t.ID}] }
 	if e := word(StartDate); isNews(&t.Start, e) {
 		t.From = max(t.From, e.From)
 	}
@@ -72,16 +86,25 @@ func (t Title) Merged(lost Lost) Title {
 	if e := word(Recall); isNews(&t.Recall, e) && e.Ref != current.Ref() {
 		t = t.Held(HoldRecalled)
 	}
+	recall := func(word Word) {
+		var isLater bool
+		if t, isLater = t.withRecall(word); isLater && word.Ref != current.Ref() {
+			t = t.Held(HoldRecalled)
+		}
+	}
+	for _, word := range lost.recalls[t.ID] {
+		recall(word)
+	}
 	if e := word(Cull); isNews(&t.Cull, e) && e.Ref != current.Ref() && current.Era <= e.Since.Era {
 		t = t.Held(HoldOutdated)
 	}
 	for _, edition := range t.Editions { // A version's entry has the stamp of its title's recall, and may come without that.
-		e := lost[Key{Kind: Terms, Track: edition.First}]
+		e := lost.Latest[Key{Kind: Terms, Track: edition.First}]
 		if e.Ref = edition.Ref(); e.Withdrawn {
 			e.Ref = 0
 		}
-		if isNews(&t.Recall, e) && e.Ref != current.Ref() {
-			t = t.Held(HoldRecalled)
+		if t.Recall.Since.Less(e.Since) {
+			recall(Word{Since: e.Since, Ref: e.Ref})
 		}
 	}
 	switch e := word(Withdrawal); {
@@ -105,7 +128,7 @@ func (t Title) Bereft(lost Lost, horizons []Entry) Title {
 	t.Editions = editions
 	for i, e := range editions {
 		var reasons Hold
-		if _, isListed := lost[Key{Kind: Purge, Track: e.First}]; isListed {
+		if _, isListed := lost.Latest[Key{Kind: Purge, Track: e.First}]; isListed {
 			reasons = HoldOutdated
 		}
 		isPurged = isPurged && e.IsRemake || reasons != 0

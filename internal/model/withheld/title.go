@@ -1,9 +1,11 @@
 package withheld
 
 import (
+	"cmp"
 	"crypto/hmac"
 	"crypto/sha256"
 	"encoding/binary"
+	"fmt"
 	"slices"
 
 	"velmora.example/roadside.git/internal/media/chunk"
@@ -26,6 +28,9 @@ type Title struct {
 	// Hold is set while a hand-back keeps it withdrawn.
 	Hold Hold
 	Stamps
+	// Recalls has the last Recall of each restored era, so that none hides another which a restore has lost. That of the first
+	// era is among the Stamps, where 4616f6b5 kept any.
+	Recalls []Word
 	// Editions are the versions that are kept, the current one last. A title that is purged, or lost, has none.
 	Editions []Edition
 }
@@ -98,7 +103,7 @@ func (t Title) original() (e Edition) {
 // Entries gives those that list the title.
 func (t Title) Entries() (entries []Entry) {
 	for _, e := range t.Editions {
-		entry := Entry{Key: Key{Kind: Terms, Track: e.First}, Since: t.Recall.Since, Ref: t.ID, Withdrawn: t.Withdrawn || e.Recalled}
+		entry := Entry{Key: Key{Kind: Terms, Track: e.First}, Since: t.lastRecall(), Ref: t.ID, Withdrawn: t.Withdrawn || e.Recalled}
 		switch {
 		case e.IsPurged:
 			entry = Purged(e.First, Forever)
@@ -118,6 +123,9 @@ func (t Title) Entries() (entries []Entry) {
 	add(EndDate, t.End, Entry{Until: t.Until})
 	add(Recall, t.Recall, Entry{})
 	add(Cull, t.Cull, Entry{})
+	for _, word := range t.Recalls {
+		entries = append(entries, Entry{Key: Key{Kind: Recall, Subject: fmt.Sprint(word.Since.Era), Track: t.ID}, Since: word.Since, Ref: word.Ref})
+	}
 	return entries
 }
 
@@ -169,11 +177,39 @@ func (t Title) closingEarlier() Title {
 func (t Title) recalling(now Stamp) Title {
 	t = t.closingEarlier()
 	if word := (Word{Since: now, Ref: t.original().Ref()}); t.Withdrawn || t.original().Era == now.Era {
-		t.Recall = word
+		t, _ = t.withRecall(word)
 	} else {
 		t.Cull = word
 	}
 	return t
+}
+
+// withRecall notes a word as the last of its era, and reports false if a later one is known.
+func (t Title) withRecall(word Word) (_ Title, isNews bool) {
+	if word.Since.Era <= 1 {
+		if isNews = t.Recall.Since.Less(word.Since); isNews {
+			t.Recall = word
+		}
+		return t, isNews
+	}
+	place, exists := slices.BinarySearchFunc(t.Recalls, word.Since.Era, func(w Word, era uint32) int { return cmp.Compare(w.Since.Era, era) })
+	if exists && !t.Recalls[place].Since.Less(word.Since) {
+		return t, false
+	}
+	t.Recalls = slices.Clone(t.Recalls)
+	if exists {
+		t.Recalls[place] = word
+	} else {
+		t.Recalls = slices.Insert(t.Recalls, place, word)
+	}
+	return t, true
+}
+
+func (t Title) lastRecall() Stamp {
+	if n := len(t.Recalls); n > 0 && t.Recall.Since.Less(t.Recalls[n-1].Since) {
+		return t.Recalls[n-1].Since
+	}
+	return t.Recall.Since
 }
 
 // Withdrew withdraws the title. One that is held stays so, but a purge then takes it.

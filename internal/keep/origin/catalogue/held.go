@@ -32,11 +32,19 @@ func (e *Edit) GiveUpHeld() error {
 	return e.CheckHeld()
 }
 
-// HoldIfInDoubt comes before a purge at an origin that has yet to open. A withdrawal from before the restore may have been lifted.
+// HoldIfInDoubt comes before a purge. A withdrawal from before a restore may have been lifted, with only a late site to say so.
 func (e *Edit) HoldIfInDoubt() {
 	if e.State == originapi.Withdrawn && e.terms.Withdrawal.Since.Era != e.catalogue.mirror.Era() {
 		e.terms = e.terms.Held(0)
 	}
+}
+
+// OnlyNarrowsDates reports an edit of a live title that keeps its version, and makes it open later or end sooner.
+func (e *Edit) OnlyNarrowsDates() bool {
+	was := e.catalogue.Title(e.Name)
+	endsSooner := !e.Until.IsZero() && (was.Until.IsZero() || e.Until.Before(was.Until))
+	isWider := e.From.Before(was.From) || !endsSooner && !e.Until.Equal(was.Until)
+	return was.State == originapi.Live && e.Version == was.Version && !isWider && (endsSooner || e.From.After(was.From))
 }
 
 // RateAgain gives the rating with which a held film comes back, from its own and the operator's, which may both be nil.

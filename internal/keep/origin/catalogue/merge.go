@@ -53,7 +53,7 @@ func (w *Withheld) Merge(ctx context.Context, authority *trust.Authority, settin
 		return nil
 	}
 	latest := withheld.LatestOf(entries)
-	entries = slices.Collect(maps.Values(latest))
+	entries = slices.Collect(maps.Values(latest.Latest))
 	// Titles come first, since devices stop handing back what the list has. They come again for one that was published meanwhile.
 	for _, step := range []func() error{
 		func() error { return w.mergeTitles(ctx, latest) },
@@ -155,7 +155,7 @@ func (c *Library) concerned(lost withheld.Lost) (titles map[string][]chunk.Track
 	c.mirror.mu.RLock()
 	defer c.mirror.mu.RUnlock()
 	titles = map[string][]chunk.TrackID{}
-	for _, e := range lost {
+	for _, e := range lost.Latest {
 		name, _, isKept := strings.Cut(c.manifests[c.manifestOfTrack[e.Track]], "\x00")
 		if isKept {
 			titles[name] = append(titles[name], e.Ref)
@@ -182,7 +182,7 @@ func (e *Edit) merged(lost withheld.Lost, ids []chunk.TrackID, horizons []withhe
 	terms.ID = e.terms.ID
 	terms = terms.Bereft(lost, horizons)
 	isSame := func(a, b withheld.Edition) bool { return a.IsPurged == b.IsPurged }
-	isNews = terms.Stamps != e.terms.Stamps || terms.Hold != e.terms.Hold || !slices.EqualFunc(terms.Editions, e.terms.Editions, isSame)
+	isNews = terms.Stamps != e.terms.Stamps || !slices.Equal(terms.Recalls, e.terms.Recalls) || terms.Hold != e.terms.Hold || !slices.EqualFunc(terms.Editions, e.terms.Editions, isSame)
 	return terms, isNews && e.State != originapi.Unknown
 }
 
@@ -256,7 +256,7 @@ func (w *Withheld) carry(ctx context.Context, lost withheld.Lost) error {
 	_, latest := w.mirror.Present()
 	return w.mirror.writeEach(ctx, func(yield func(clientv3.Cmp, clientv3.Op) bool) {
 		done := map[chunk.TrackID]bool{}
-		for _, e := range lost {
+		for _, e := range lost.Latest {
 			if e.Track == 0 || e.Kind == withheld.Purge || e.Kind > withheld.Horizon || done[e.Track] || c.speaksFor(e.Track) || !c.isNews(e) {
 				continue
 			}
