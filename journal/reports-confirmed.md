@@ -55,12 +55,12 @@ Release 6 and this code ran in turn, on four cores of a machine with a load of 5
 | --- | --- | --- |
 | the leader's process, in cores, over four times 30 s with idle agents | 0.52, 0.52, 0.54, 0.63 | 0.60, 0.58, 0.57, 0.73 |
 | a follower's | 0.38 to 0.42 | 0.39 to 0.58 |
-| a site's bytes a second, up and down | 207 to 211, 18 to 23 | 226, 25 |
+| a site's bytes a second, up and down | 207 to 211, 18 to 23 | 215 to 226, 18 to 26 |
 | until all had enrolled and were up | 48, 49 s | 64, 71 s |
 | a second's summaries with 7,000 reports, decoded and counted (`BenchmarkHearACity`) | 38, 41, 38 ms | 51, 39, 40 ms |
 | a look at the sites, every 2 s (`BenchmarkLookAtSites`) | 3.6, 4.4, 4.3 ms | 2.1, 1.9, 2.0 ms |
 
-So the leader takes about a twentieth of a core more, which is within the scatter. I did not find out why the start was slower. Repeats were not measured: the last report of a contact that ends within 5 s comes twice, and so do all that a site took while it was cut off, if their tablets moved on.
+So the leader took 0.07 of a core more in the mean, and the two ranges overlap. I did not find out why the start was slower. Repeats were not measured: the last report of a contact that ends within 5 s comes twice, and so do all that a site took while it was cut off, if their tablets moved on.
 Each report also costs its site one more small hello.
 
 ## What stays open
