@@ -6,6 +6,6 @@ A title had H.264, and a larger HEVC that was HDR, or lacked a dub, or only said
 
 Codecs were compared only among ladders with the very same content, so the HEVC stayed as the only one of its kind. ffmpeg was then shown the largest ladder of each language, going by the picture's own chunks, and not by its separate sounds and subtitles.
 
-One rule, `Title.covers`, now says whether a ladder comes with all that is said or written in another. A ladder is left out, for its codec or for its size, only if one that stays covers it. Sounds are counted by language and not by name, since names differ by group.
+One rule, `Title.covers`, now says whether a ladder comes with all that is said or written in another. A ladder is left out, for its codec or for its size, only if one that stays covers it. Sounds are counted by language and characteristics, and by name only for want of a language, since names differ by group. An independent test of the first version lost a dub that had no language.
 
 Five of the eight rows of `TestAPlayerThatKeepsToOneVariantHasItsCodecAndEveryLanguage` failed before.

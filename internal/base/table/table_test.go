@@ -74,13 +74,14 @@ func TestFormsThatPeopleSave(t *testing.T) {
 func TestErrorsNameLineValueAndCause(t *testing.T) {
 	const head = "A title\nname,length_m,count\n\n"
 	for text, want := range map[string]string{
-		"":                                          "t.csv: the file is empty",
-		"PK\x03\x04\x00\x00":                        "this is not text",
-		"name,metres,count\n":                       `line 1: no column named length_m in the header "name,metres,count"`,
-		"name,length_m,count,Count\n":               `two columns are named "count"`,
-		"A\na,1,1\nname,length_m,count\nz,1,1\n":    "line 2 looks like a row, and the header is on line 3",
-		"a;1,5;1\nname;length_m;count":              "line 1 looks like a row",
-		head + "a,x,1\n":                            `t.csv line 4: length_m "x" is not a number`,
+		"":                                       "t.csv: the file is empty",
+		"PK\x03\x04\x00\x00":                     "this is not text",
+		"name,metres,count\n":                    `line 1: no column named length_m in the header "name,metres,count"`,
+		"name,length_m,count,Count\n":            `two columns are named "count"`,
+		"A\na,1,1\nname,length_m,count\nz,1,1\n": "line 2 looks like a row, and the header is on line 3",
+		"a;1,5;1\nname;length_m;count":           "line 1 looks like a row",
+		"a,1,1,none\nname,length_m,count,note\n1917,1,1,12": "line 1 looks like a row",
+		head + "a,x,1\n": `t.csv line 4: length_m "x" is not a number`,
 		"\r\nname,length_m,count\r\n\r\na,y,1\r\n":  `line 4: length_m "y"`,
 		head + "a,NaN,1\n":                          `length_m "NaN" is not a number`,
 		head + "a,-1,1\n":                           `length_m "-1" is less than 0`,

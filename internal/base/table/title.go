@@ -7,27 +7,29 @@ import (
 	"strings"
 )
 
-// checkTitle refuses a line above the header that could be one of its rows: it has every required cell, and no words where the first
-// row below has a number. If a row needs only one cell, any title looks like one, so that is only noted.
+// checkTitle looks for a line above the header that could be one of its rows, since it has every required cell. That is refused. It is
+// only noted if it has just one cell, as any title has, or only words where a row needs a number, as a line of labels has.
 func (h *header) checkTitle(above, below []byte) error {
 	model := h.cellsOf(below)
 	for at, line := range slices.Collect(bytes.Lines(above)) {
-		cells, filled, fits := h.cellsOf(line), 0, !bytes.HasPrefix(line, []byte("sep="))
+		cells, filled, isWhole, isLabels := h.cellsOf(line), 0, !bytes.HasPrefix(line, []byte("sep=")), false
 		for i, place := range h.place {
 			switch {
 			case place == absent:
 			case cells[place] == "":
-				fits = fits && h.columns[i].Optional
+				isWhole = isWhole && h.columns[i].Optional
 			default:
 				filled++
-				fits = fits && (isNumber(cells[place]) || !isNumber(model[place]))
+				needsNumber := i > 0 && !h.columns[i].Optional && isNumber(model[place]) // The first column has names.
+				isLabels = isLabels || needsNumber && !strings.ContainsAny(cells[place], "0123456789")
 			}
 		}
 		switch {
-		case fits && filled > 1:
-			return fmt.Errorf("line %d looks like a row, and the header is on line %d: put the header first. Was it sorted with the rows?", at+1, h.line)
-		case fits && filled == 1:
+		case !isWhole || filled == 0:
+		case filled == 1 || isLabels:
 			h.doubtful = string(bytes.TrimSpace(line))
+		default:
+			return fmt.Errorf("line %d looks like a row, and the header is on line %d: put the header first. Was it sorted with the rows?", at+1, h.line)
 		}
 	}
 	return nil

@@ -86,8 +86,7 @@ type Codec string
 // Codecs lists them. All have 4:2:0, and 8 bits unless they say 10.
 var Codecs = []Codec{"h264", "hevc", "hevc-10", "vp9", "vp9-10", "av1", "av1-10"}
 
-// spellings are those that browsers take (RFC 6381, ISO 14496-15 annex E, and the bindings of VP9 and AV1). They pass over any other,
-// so it must not be the reason for leaving a codec out.
+// spellings are those that browsers take (RFC 6381, ISO 14496-15 annex E, and the bindings of VP9 and AV1). They pass over any other.
 var spellings = map[Codec]*regexp.Regexp{
 	"h264":    regexp.MustCompile(`^avc[13]\.((42|4[dD]|64)[[:xdigit:]]{4}|(66|77)\.\d+)$`),
 	"hevc":    hevcSpelling("1"),
@@ -110,16 +109,28 @@ func av1Spelling(depth string) *regexp.Regexp {
 	return regexp.MustCompile(`^av01\.0\.(0[0-7]M|(0[89]|1\d|2[0-3])[MH])\.` + depth + `(\.[01]\.11[0-2](\.\d\d){3}\.[01])?$`)
 }
 
-// CodecOf reads a playlist's CODECS.
+// CodecOf reads a playlist's CODECS (RFC 6381).
 func CodecOf(declared string) Codec {
-	for name := range strings.SplitSeq(declared, ",") {
-		for codec, spelling := range spellings {
-			if spelling.MatchString(strings.TrimSpace(name)) {
-				return codec
-			}
+	for name := range strings.SplitSeq(strings.ToLower(declared), ",") {
+		parts := append(strings.Split(strings.TrimSpace(name), "."), "", "", "")
+		switch kind, profile, depth := parts[0], parts[1], parts[3]; kind {
+		case "avc1", "avc3":
+			return map[string]Codec{"42": "h264", "4d": "h264", "64": "h264", "66": "h264", "77": "h264"}[profile[:min(len(profile), 2)]]
+		case "hvc1", "hev1":
+			return map[string]Codec{"1": "hevc", "2": "hevc-10"}[profile]
+		case "vp09":
+			return map[string]Codec{"00.08": "vp9", "02.10": "vp9-10"}[profile+"."+depth]
+		case "av01":
+			return map[string]Codec{"0.08": "av1", "0.10": "av1-10"}[profile+"."+depth]
 		}
 	}
 	return ""
+}
+
+// IsMisspelt reports CODECS that name a Codec in a way that browsers don't take.
+func IsMisspelt(declared string) bool {
+	spelling, known := spellings[CodecOf(declared)]
+	return known && !slices.ContainsFunc(strings.Split(declared, ","), func(name string) bool { return spelling.MatchString(strings.TrimSpace(name)) })
 }
 
 // Family is the same for codecs between which a player may change in mid-film.

@@ -45,10 +45,15 @@ func TestCodecsAreToldApartByWhatADecoderNeeds(t *testing.T) {
 		"mp4a.40.2, avc1.4D401F": "h264", "avc1.66.30": "h264", "avc1.6e0028": "", "avc1": "", "": "", "dvh1.05.06": "",
 		"hvc1.1.6.L93.B0": "hevc", "hev1.2.4.L120.90,ec-3": "hevc-10", "hvc1.4.10.L120": "",
 		"av01.0.04M.08": "av1", "av01.0.08M.10.0.110.09.16.09.0": "av1-10", "av01.1.04M.08": "", "vp09.02.10.10": "vp9-10",
-		"av01.0.1M.08": "", "av01.0.01.08": "", "av01.0.01M.08.0.112": "", "av01.0.01m.08": "", "AV01.0.01M.08": "", "av01.0.31M.08": "",
-		"vp09.00.1.08": "", "vp09.00.10.08.01.01.01.01.00": "vp9", "hvc1.1": "", "hvc1.1.6.93.B0": "", "hvc1.1.6.L93": "hevc", "avc1.64": "", "avc1.64001": "",
 	} {
 		require.Equal(t, want, display.CodecOf(declared), declared)
+		require.False(t, display.IsMisspelt(declared), declared)
+	}
+	for _, declared := range []string{
+		"av01.0.1M.08", "av01.0.01.08", "av01.0.01M.08.0.112", "av01.0.01m.08", "AV01.0.01M.08", "av01.0.31M.08",
+		"vp09.00.1.08", "hvc1.1", "hvc1.1.6.93.B0", "hvc1.1.4.L63.B01", "avc1.64", "mp4a.40.2,avc1.64001",
+	} {
+		require.True(t, display.IsMisspelt(declared), declared)
 	}
 }
 

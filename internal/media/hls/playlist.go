@@ -111,7 +111,9 @@ type Group struct {
 type Alternative struct {
 	Group
 	Language, Name string
-	IsDefault      bool
+	// Characteristics mark a spoken description of the picture, for one.
+	Characteristics string
+	IsDefault       bool
 	// Path is empty for one that is inside a variant's own segments.
 	Path string
 }

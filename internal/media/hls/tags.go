@@ -93,7 +93,7 @@ func (p *parser) beginVariant(values map[string]string) {
 func (p *parser) alternative(values map[string]string) error {
 	group := Group{Role(values["TYPE"]), values["GROUP-ID"]}
 	p.hasGroups[group] = true
-	declared := Alternative{Group: group, Language: values["LANGUAGE"], Name: values["NAME"], IsDefault: values["DEFAULT"] == "YES"}
+	declared := Alternative{Group: group, Language: values["LANGUAGE"], Name: values["NAME"], Characteristics: values["CHARACTERISTICS"], IsDefault: values["DEFAULT"] == "YES"}
 	if values["URI"] != "" {
 		ref, _ := Resolve(p.Path, values["URI"]) // The rendition reports any error.
 		declared.Path = ref.Path

@@ -1,6 +1,7 @@
 package mix
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 
@@ -31,10 +32,10 @@ func (t *Title) covers(v, other *Variant) bool {
 	return v.speaksAs(other)
 }
 
-// A choice is a kind of sound or subtitles. Its NAME is no part of it, since that often differs by group.
+// A choice is a kind of sound or subtitles. Its NAME counts only for want of a language, since it often differs by group.
 type choice struct {
-	role     hls.Role
-	language string
+	role                      hls.Role
+	language, characteristics string
 }
 
 // choicesWith counts the most of each kind that any of a variant's groups has. A commentary is a second of its kind.
@@ -46,7 +47,8 @@ func (t *Title) choicesWith(v *Variant) map[choice]int {
 		}
 		counts := map[choice]int{}
 		for _, a := range t.top.Alternatives {
-			if kind := (choice{a.Role, strings.ToLower(a.Language)}); slices.Contains(r.Groups, a.Group) {
+			if slices.Contains(r.Groups, a.Group) {
+				kind := choice{a.Role, cmp.Or(strings.ToLower(a.Language), unnamed.ReplaceAllString(a.Name, "")), a.Characteristics}
 				counts[kind]++
 				most[kind] = max(most[kind], counts[kind])
 			}

@@ -115,6 +115,7 @@ func (t *Title) For(p display.Player) *Title {
 	if len(t.Variants) == 1 {
 		return t
 	}
+	p.Codecs = t.safest(p.Codecs)
 	options := t.options(p.Screen)
 	options = without(options, func(o, other option) bool {
 		return o.codec == other.codec && o.size.Exceeds(p.Screen, []display.Size{other.size})
@@ -136,6 +137,18 @@ func (t *Title) For(p display.Player) *Title {
 		shown.preferCodecs(p.Codecs)
 	}
 	return &shown
+}
+
+// safest leaves out those of a player's codecs that the title misspells, if it has another of them.
+func (t *Title) safest(codecs []display.Codec) []display.Codec {
+	safe := slices.DeleteFunc(slices.Clone(codecs), func(c display.Codec) bool {
+		return !slices.ContainsFunc(t.Variants, func(v *Variant) bool { return v.codec == c }) ||
+			slices.ContainsFunc(t.top.Renditions, func(r hls.Rendition) bool { return display.CodecOf(r.Codecs) == c && display.IsMisspelt(r.Codecs) })
+	})
+	if len(safe) == 0 {
+		return codecs
+	}
+	return safe
 }
 
 // preferCodecs keeps a variant in another known codec only for a language that those lack.

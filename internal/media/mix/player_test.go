@@ -16,7 +16,7 @@ import (
 
 // menu makes up a title from lines such as "a 720 av1 30 en": a ladder's letter, and a rung's height, codec, bytes and sound.
 func menu(rungs ...string) *mix.Title {
-	codecs := map[string]string{"h264": "avc1.640028", "hevc": "hvc1.1.6.L120.90", "av1": "av01.0.08M.08"}
+	codecs := map[string]string{"h264": "avc1.640028", "hevc": "hvc1.1.6.L120.90", "av1": "av01.0.08M.08", "hvc": "hvc1.1.4.L63.B01"}
 	m, leads := &title.Manifest{Entry: "top.m3u8"}, map[string]int{}
 	add := func(name, text string) {
 		m.Files = append(m.Files, title.File{Path: name, Parts: []title.Part{{Inline: []byte("#EXTM3U\n" + text)}}})
@@ -53,6 +53,8 @@ func TestAPlayerIsShownTheThriftiestLadderThatServesIt(t *testing.T) {
 		{h264 + hevc + av1, "", "h264,hevc,av1", "av1-1080"},
 		{h264 + hevc + av1, "1280x720", "h264,hevc,av1", "hevc-720"},
 		{h264 + hevc + av1, "", "h264,av1-10", "h264-1080"},
+		{h264 + "b 1080 hvc 56,b 360 hvc 7", "", "h264,hevc", "h264-1080"},
+		{h264 + "b 1080 hvc 56,b 360 hvc 7", "", "hevc", "hvc-1080"},
 		{hevc + av1, "", "h264", "hevc-1080 av1-1080"},
 		{h264 + "c 720 av1 26,c 360 av1 6", "", "h264,av1", "h264-1080"},
 		{h264 + "c 720 av1 26,c 360 av1 6", "1280x800", "h264,av1", "av1-720"},
@@ -81,6 +83,8 @@ func twoCodecs(h264, hevc string) *mix.Title {
 		m.Findings = append(m.Findings, title.Finding{Track: i, Lead: i, Languages: "none"})
 	}
 	top := "#EXTM3U\n" + fmt.Sprintf(sound, "both", "en") + fmt.Sprintf(sound, "both", "pt") + fmt.Sprintf(sound, "own", "en") +
+		`#EXT-X-MEDIA:TYPE=AUDIO,GROUP-ID="English",NAME="English",URI="a.m3u8"` + "\n" + `#EXT-X-MEDIA:TYPE=AUDIO,GROUP-ID="Dub",NAME="Dub",URI="b.m3u8"` + "\n" +
+		`#EXT-X-MEDIA:TYPE=AUDIO,GROUP-ID="told",NAME="en",LANGUAGE="en",CHARACTERISTICS="public.accessibility.describes-video",URI="c.m3u8"` + "\n" +
 		`#EXT-X-STREAM-INF:BANDWIDTH=6,RESOLUTION=640x360,CODECS="avc1.42c01e,mp4a.40.2",` + h264 + "\n1-h264-360.m3u8\n" +
 		`#EXT-X-STREAM-INF:BANDWIDTH=9,RESOLUTION=1280x720,CODECS="hvc1.1.6.L93.90,mp4a.40.2",` + hevc + "\n0-hevc-720.m3u8\n"
 	m.Files = append(m.Files, title.File{Path: m.Entry, Parts: []title.Part{{Inline: []byte(top)}}})
@@ -98,6 +102,8 @@ func TestAPlayerThatKeepsToOneVariantHasItsCodecAndEveryLanguage(t *testing.T) {
 		{own, both, "h264", "h264-360 hevc-720"},
 		{both, own, "", "h264-360 hevc-720"},
 		{own, both, "", "hevc-720"},
+		{`AUDIO="English"`, `AUDIO="Dub"`, "h264", "h264-360 hevc-720"},
+		{`AUDIO="told"`, own, "h264", "h264-360 hevc-720"},
 	} {
 		player, err := display.ParsePlayer("", c.codecs)
 		require.NoError(t, err)
