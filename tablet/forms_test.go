@@ -224,3 +224,30 @@ func TestOneRenditionInMPEGTSPlaysFrameForFrame(t *testing.T) { checkForms(t, "m
 func TestALadderInMPEGTSPlaysFrameForFrame(t *testing.T)      { checkForms(t, "mpegts", 2) }
 func TestOneRenditionInFMP4PlaysFrameForFrame(t *testing.T)   { checkForms(t, "fmp4", 1) }
 func TestALadderInFMP4PlaysFrameForFrame(t *testing.T)        { checkForms(t, "fmp4", 2) }
+
+// hideAsLastResort leaves a package of two renditions with one, and no findings.
+func hideAsLastResort(film *publish.Package) {
+	film.EndWithLastResort()
+	top := &film.Manifest.File(film.Manifest.Entry).Parts[0]
+	top.Inline, film.Manifest.Findings = top.Inline[:bytes.LastIndex(top.Inline, []byte("#EXT-X-STREAM-INF"))], nil
+}
+
+func TestALadderThatReleaseSixMixedWronglyIsParted(t *testing.T) {
+	dir := form{parts: []string{"crf=12", "crf=18"}, setsOnce: true}.pack(t, "fmp4", 2)
+	for name, asItWas := range map[string]func(*publish.Package){"two renditions": func(*publish.Package) {}, "a last resort": hideAsLastResort} {
+		t.Run(name, func(t *testing.T) {
+			inVirtualTime(t, func(t *testing.T) {
+				w := newTown(t)
+				film, err := publish.ReadHLS(t.Context(), "film", dir, nil)
+				require.NoError(t, err)
+				publish.DeclareLadder(film.Manifest)
+				asItWas(film)
+				film.Manifest.SetsFollowed = false
+				w.publish(film)
+				time.Sleep(10 * time.Second)
+				stream, _ := w.playZigzag(film.Manifest, film.Manifest.Ladders()[0][:1])
+				require.Equal(t, w.ownSums("ffmpeg", film.Manifest, 0), pictureSums(t, "ffmpeg", stream))
+			})
+		})
+	}
+}

@@ -72,7 +72,7 @@ func readPackage(ctx context.Context, name string, dir folder, entry string, pro
 	if err != nil {
 		return nil, err
 	}
-	p.Manifest.Findings = examiner.Findings()
+	p.Manifest.Findings, p.Manifest.SetsFollowed = examiner.Findings(), true
 	err = seen.finish(ctx)
 	p.Warnings, p.seen = append(seen.warnings, leftOut(p.Manifest, c.playlists)...), seen
 	return p, err

@@ -130,7 +130,8 @@ func (a attempt) keptLastResorts(ctx context.Context, film *Package) (*Package, 
 		return film, nil
 	}
 	published := (&Package{Manifest: a.current}).withoutLastResorts().Manifest
-	if a.NewVersion && !a.overtaken && !a.isJustDone(a.entry) || !isSameFilm(published, film.Manifest) {
+	isSpoilt := slices.ContainsFunc(a.current.Findings, func(f title.Finding) bool { return f.SpoiltLastResort })
+	if isSpoilt || a.NewVersion && !a.overtaken && !a.isJustDone(a.entry) || !isSameFilm(published, film.Manifest) {
 		return nil, nil
 	}
 	tracks, files := lastResortsOf(a.current)
@@ -143,7 +144,9 @@ func (a attempt) keptLastResorts(ctx context.Context, film *Package) (*Package, 
 			return nil, err
 		}
 	}
-	return film.with(tracks, files, func(int, int, []byte) error { return errNotAtOrigin }).lacking(a.current.Lack), nil
+	kept := film.with(tracks, files, func(int, int, []byte) error { return errNotAtOrigin }).lacking(a.current.Lack)
+	kept.Manifest.SetsFollowed = kept.Manifest.SetsFollowed && (a.current.SetsFollowed || len(tracks) == 0)
+	return kept, nil
 }
 
 // makeLastResorts gives a film, which has no card, with each that it wants and can have. The cause says why it can't have one.

@@ -35,7 +35,11 @@ Of the nine with one rendition in fMP4, four failed before. `TestRestatingGivesO
 
 Reading a chunk of MPEG-TS at `publish` takes 9.9 to 10.5 ms for 8.5 to 9.0 (`BenchmarkReadPackets`, three runs in turn on a busy machine).
 
-## What is left
+## Titles that an earlier release has mixed
 
-A title that release 6 or an earlier one has mixed, though its chunks need earlier ones' sets, is still garbled from there on. No tablet can tell that from one chunk. `publish --new-version` mends it. Such a package also fails in any player after a seek, so it is unlikely to be in a catalogue.
-The origin could examine every fMP4 ladder again. That reads most of the catalogue and amends most manifests, and has not been tried.
+No tablet can tell from one chunk that it needs an earlier one's sets. We first left that open, since such a package also fails in any player after a seek. An independent test then showed 398 of 600 frames garbled where `published.m3u8` was right.
+
+So the origin reads each mixed fMP4 title of an earlier release once, the most wanted first. If a chunk doesn't stand alone, it amends the findings: the rungs are parted, and the last resort is no longer played. Otherwise only the node's outline notes it, since a new manifest for most of the catalogue would send every tablet to fetch those again. A new manifest says that its publisher has looked.
+`TestALadderThatReleaseSixMixedWronglyIsParted` failed before.
+
+That costs one reading of those titles after the upgrade, shared among the nodes, and again of a node's share if its outlines are lost. A title is garbled until its turn has come.

@@ -35,7 +35,8 @@ type examiner struct {
 }
 
 // examineTitles finds the ladders of the titles whose manifests have no findings, as an earlier release's
-// don't. Until then their renditions are not mixed. Each node takes its share, the most wanted first.
+// don't. Until then their renditions are not mixed. It also parts the ladders that such a release has mixed wrongly.
+// Each node takes its share, the most wanted first.
 func (x *examiner) examineTitles(ctx context.Context) {
 	done := map[title.Hash]bool{}
 	for running := true; running; running = pause.For(ctx, examineGap) {
@@ -74,7 +75,7 @@ func (x *examiner) examines(entry originapi.Title) bool {
 
 func (x *examiner) examine(ctx context.Context, entry originapi.Title) error {
 	known, err := x.outlines.Outline(ctx, entry.Manifest)
-	if err != nil || !known.Unexamined {
+	if err != nil || !known.Unexamined && known.SetsFollowed {
 		return err
 	}
 	encoded, err := x.titles.Read(ctx, entry.Manifest)
@@ -85,7 +86,11 @@ func (x *examiner) examine(ctx context.Context, entry originapi.Title) error {
 	if err != nil {
 		return err
 	}
-	examiner := mix.Examine(m)
+	if !known.Unexamined && !mix.MayGarble(m) {
+		x.outlines.NoteSetsFollowed(ctx, entry.Manifest, known)
+		return nil
+	}
+	examiner := mix.ExamineAgain(m)
 	for _, track := range examiner.Tracks() {
 		for index, c := range m.Tracks[track].Chunks {
 			b, err := x.titles.Read(ctx, c.Hash)
@@ -95,8 +100,8 @@ func (x *examiner) examine(ctx context.Context, entry originapi.Title) error {
 			examiner.Read(track, index, b)
 		}
 	}
-	m.Findings = examiner.Findings()
-	if len(m.Findings) == 0 {
+	if !examiner.Amend(m) {
+		x.outlines.NoteSetsFollowed(ctx, entry.Manifest, known)
 		return nil
 	}
 	encoded, err = m.Encode()

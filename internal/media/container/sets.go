@@ -113,6 +113,11 @@ func (t *setTable) use(id setID) {
 	}
 }
 
+// HasParameterSets reports an init section whose sets Restate gives again.
+func (i Init) HasParameterSets() bool {
+	return slices.ContainsFunc(i.order, func(id uint64) bool { return len(i.tracks[id].parameterSets) > 0 })
+}
+
 // A legacy is what one stream of a segment needs of the table, and what it leaves there.
 type legacy struct{ borrowed, left map[setID]string }
 

@@ -67,11 +67,15 @@ func (r *rung) hasAV1() bool {
 
 // Examine begins with a title's manifest, whose hashes it doesn't need.
 func Examine(m *title.Manifest) *Examiner {
-	e := &Examiner{}
 	renditions := m.Renditions()
 	if len(renditions) < 2 {
-		return e
+		return &Examiner{}
 	}
+	return examineAll(m, renditions)
+}
+
+func examineAll(m *title.Manifest, renditions []title.Rendition) *Examiner {
+	e := &Examiner{}
 	e.top = m.Playlist(m.Entry)
 	e.angles = hasAngles(e.top)
 	for _, of := range renditions {
@@ -170,17 +174,14 @@ func (r *examined) flaw() string {
 	if r.sealed != nil {
 		return r.sealed.Error()
 	}
-	var earlier container.Succession
+	needy := r.firstNeedy()
 	for i, c := range r.codings {
-		if i > 0 && r.media.Segments[i].Init != r.media.Segments[i-1].Init {
-			earlier = container.Succession{}
-		}
 		switch {
 		case r.flaws[i] != nil:
 			return fmt.Sprintf("chunk %d %v", i, r.flaws[i])
 		case i > 0 && !c.StartsFresh(): // Nothing is played before the first.
 			return fmt.Sprintf("chunk %d doesn't begin with a key frame of a closed group", i)
-		case !earlier.StandsAlone(c):
+		case i == needy:
 			return fmt.Sprintf("chunk %d %v", i, container.ErrNeedsEarlierSets)
 		}
 	}

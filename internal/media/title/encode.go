@@ -94,7 +94,7 @@ func IsManifest(head []byte) bool { return bytes.HasPrefix(head, []byte(manifest
 // compares it with the current version's, so that publishing the same package again changes nothing.
 func (m *Manifest) Content() Hash {
 	draft := *m
-	draft.Version, draft.Findings, draft.Lack = 0, nil, ""
+	draft.Version, draft.Findings, draft.Lack, draft.SetsFollowed = 0, nil, "", false
 	return Sum(marshal(&draft))
 }
 

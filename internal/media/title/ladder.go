@@ -48,6 +48,8 @@ type Finding struct {
 	ProtectedLead *int `cbor:"7,keyasint,omitempty"`
 	// AV1 marks a rendition whose sequence headers were compared. Earlier releases mixed only those of one size.
 	AV1 bool `cbor:"8,keyasint,omitempty"`
+	// SpoiltLastResort is set if its last resort may have been made from chunks that don't decode by themselves. That is not played.
+	SpoiltLastResort bool `cbor:"9,keyasint,omitempty"`
 }
 
 // Largest gives the largest rung of the rendition's ladder, or NoPicture.
@@ -97,6 +99,9 @@ func (m *Manifest) Ladders() (ladders []Ladder) {
 
 // WithLastResort ends a ladder with its last resort, if it has one.
 func (m *Manifest) WithLastResort(l Ladder) Ladder {
+	if slices.ContainsFunc(m.Findings, func(f Finding) bool { return f.Track == l[0].Track && f.SpoiltLastResort }) {
+		return l
+	}
 	for i := range m.Tracks {
 		if t := &m.Tracks[i]; t.LastResortOf != nil && *t.LastResortOf == l[0].Track {
 			return append(l, Rung{Track: i, Playlist: t.Playlist, Bytes: t.Bytes(), LastResort: true})

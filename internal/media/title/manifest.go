@@ -23,6 +23,8 @@ type Manifest struct {
 	Details  Details   `cbor:"7,keyasint,omitempty"`
 	// Lack is the publisher's word on why a ladder has no last resort.
 	Lack Lack `cbor:"8,keyasint,omitempty"`
+	// SetsFollowed says that no rung is mixed whose chunks need an earlier one's parameter sets. Release 6 didn't look.
+	SetsFollowed bool `cbor:"9,keyasint,omitempty"`
 }
 
 // SetVersion turns a draft into the given version, and derives the ID of each track.

@@ -186,6 +186,15 @@ func (c *Cache) Add(ctx context.Context, digest title.Hash, m *title.Manifest) *
 	return o
 }
 
+// NoteSetsFollowed saves that of an outline which the cache has given, so that its title is not read again.
+func (c *Cache) NoteSetsFollowed(ctx context.Context, digest title.Hash, given *Outline) {
+	o := *given
+	o.SetsFollowed = true
+	if c.outlines.CompareAndSwap(digest, given, &o) {
+		c.folder.save(ctx, digest.String(), o.encode(digest))
+	}
+}
+
 // Keep drops all but some manifests, whose tracks are given.
 func (c *Cache) Keep(ctx context.Context, manifests map[title.Hash][]chunk.TrackID) {
 	names := map[string]bool{}

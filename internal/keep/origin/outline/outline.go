@@ -29,6 +29,8 @@ type Outline struct {
 	Marks [][]uint16
 	// Unexamined is set if it has renditions that nobody has compared.
 	Unexamined bool
+	// SetsFollowed is set once its chunks are known to be mixed rightly: see mix.MayGarble. No outline of release 6 has it.
+	SetsFollowed bool
 	// Lack says why it has no last resort, if it needs one.
 	Lack    title.Lack
 	Details Details
@@ -79,6 +81,7 @@ func Of(m *title.Manifest) *Outline {
 		}
 	}
 	o.Unexamined = !mix.IsExamined(m) && len(o.Tracks) > 1 && len(m.Renditions()) > 1
+	o.SetsFollowed = !mix.MayGarble(m)
 	ladders := mix.Ladders(m)
 	o.Lack = mix.Lack(m, ladders)
 	top := m.Playlist(m.Entry)
