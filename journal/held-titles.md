@@ -68,6 +68,7 @@ Within half an hour of the landing, on real processes. Each was a place where we
 | A title that the backup had as withdrawn, and only a late site knew to be live again, went at the next routine purge | We doubted an old withdrawal only while the origin was closed | A purge holds any title whose withdrawal is from before the restore |
 | New details for an embargoed title hid a raised rating that a late site brought | A title had one recall, and the present era's outranked all lost ones. We knew of a rarer form, and had listed it as open | The list has a recall for each restored era, under a key of its own. That closed the rarer form too |
 | The manual said to withdraw a postponed title before `reopen`, and the night's purge deleted it | A closed origin refused all dates, and we wrote a way round that | It takes a commit that keeps the version and only narrows its dates |
+| A title that one restore had lost was published with a stricter rating, and a second restore brought the lost version back, live | A recall needed a version to compare with | A title that a restored origin takes as new is listed so, and that holds any version of an earlier era. A plain recall would also have held what a later origin had published |
 
-Their tests are `TestOnlyAWordSinceTheRestoreDeletesAHeldFilm`, `TestNoRecallSinceTheRestoreHidesOneThatALateSiteKnows` and `TestAClosedOriginTakesOnlyStricterDates`. The model had allowed the first two, and no longer does.
-They cost one more command to delete a title that was withdrawn before a restore or a salvage, and an entry for each title and era with a recall.
+Their tests are `TestATakedownReachesABackupThatSharesNoVersion`, `TestOnlyAWordSinceTheRestoreDeletesAHeldFilm`, `TestNoRecallSinceTheRestoreHidesOneThatALateSiteKnows` and `TestAClosedOriginTakesOnlyStricterDates`. The model had allowed the first two, and no longer does.
+They cost one more command to delete a title that was withdrawn before a restore or a salvage, and an entry in the list for each era with a recall, and for each title that is new since a restore.

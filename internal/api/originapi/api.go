@@ -81,7 +81,8 @@ type Title struct {
 	Changes uint64 `json:"changes"`
 	// Stamps are the origin's own note of the last change of each term. An earlier release left none.
 	Stamps *withheld.Stamps `json:"-" cbor:",omitempty"`
-	// Recalls are as in a withheld.Title.
+	// Recalls and Debut are as in a withheld.Title.
+	Debut   withheld.Stamp  `json:"-" cbor:",omitzero"`
 	Recalls []withheld.Word `json:"-" cbor:",omitempty"`
 }
 

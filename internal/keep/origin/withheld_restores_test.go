@@ -85,11 +85,11 @@ func TestNoChangeBeforeTheHandBackLiftsALostEmbargoUnasked(t *testing.T) {
 	t.Parallel()
 	c, saved := origintest.Start(t, 1, nil), t.TempDir()
 	site := enrolListSite(t, c, "quay")
-	publishSmall(c, 1, "film", "withdrawn", "released", "taken down", "purged", "late")
+	publishSmall(c, 1, "nightly", "film", "withdrawn", "released", "taken down", "purged", "late")
 	withdraw(t, c, "withdrawn")
 	save(t, c, saved)
 	publishSmall(c, 1, "lost")
-	for _, name := range []string{"film", "withdrawn", "released", "taken down", "purged", "late", "lost"} {
+	for _, name := range []string{"nightly", "film", "withdrawn", "released", "taken down", "purged", "late", "lost"} {
 		redate(t, c, name, 1, originapi.Licence{From: new(time.Now().Add(time.Hour))})
 	}
 	site.meet()
@@ -98,6 +98,7 @@ func TestNoChangeBeforeTheHandBackLiftsALostEmbargoUnasked(t *testing.T) {
 	withdraw(t, c, "taken down")
 	purge(t, c, "purged")
 	reopen(c)
+	redate(t, c, "nightly", 1, originapi.Licence{}) // A publisher's nightly run is no word on the dates.
 	until := new(time.Now().Add(48 * time.Hour))
 	redate(t, c, "film", 1, originapi.Licence{Until: until})
 	publishSmall(c, 1, "withdrawn")
@@ -111,7 +112,7 @@ func TestNoChangeBeforeTheHandBackLiftsALostEmbargoUnasked(t *testing.T) {
 
 	site.meet()
 	publishSmall(c, 1, "taken down", "purged")
-	for _, name := range []string{"taken down", "purged", "late", "lost"} {
+	for _, name := range []string{"nightly", "taken down", "purged", "late", "lost"} {
 		requireStates(t, c, map[string]originapi.State{name: originapi.NotYetLicensed})
 	}
 	requireStates(t, c, map[string]originapi.State{"film": originapi.NotYetLicensed, "withdrawn": originapi.NotYetLicensed, "released": originapi.Live})
@@ -123,7 +124,7 @@ func TestATakedownReachesABackupThatSharesNoVersion(t *testing.T) {
 	site, tomorrow := enrolListSite(t, c, "quay"), originapi.Licence{From: new(time.Now().Add(24 * time.Hour))}
 	want := map[string]originapi.State{
 		"withdrawn": originapi.Withdrawn, "recut": originapi.Withdrawn, "purged under embargo": originapi.Withdrawn,
-		"postponed": originapi.NotYetLicensed, "untouched": originapi.Live,
+		"postponed": originapi.Withdrawn, "published afresh": originapi.Withdrawn,
 	}
 	save(t, c, older)
 	for name := range want {
@@ -132,7 +133,7 @@ func TestATakedownReachesABackupThatSharesNoVersion(t *testing.T) {
 	save(t, c, newer)
 	restoreInPlace(t, c, older)
 	site.meet()
-	publishSmall(c, 1, "withdrawn", "recut", "untouched")
+	publishSmall(c, 1, "withdrawn", "recut", "published afresh") // Its rating may be stricter than the lost version's.
 	redate(t, c, "postponed", 1, tomorrow)
 	redate(t, c, "purged under embargo", 1, tomorrow)
 	withdraw(t, c, "withdrawn", "recut")
@@ -143,6 +144,7 @@ func TestATakedownReachesABackupThatSharesNoVersion(t *testing.T) {
 	restoreInPlace(t, c, newer)
 	site.meet()
 	requireStates(t, c, want)
+	require.True(t, letBack(t, c, "postponed").IsUnderEmbargoAt(time.Now()))
 }
 
 func TestATitleThatARestoreLostCanBePurged(t *testing.T) {

@@ -98,6 +98,11 @@ func (t Title) Merged(lost Lost) Title {
 	if e := word(Cull); isNews(&t.Cull, e) && e.Ref != current.Ref() && current.Era <= e.Since.Era {
 		t = t.Held(HoldOutdated)
 	}
+	if e := lost.Latest[debutOf(t.ID)]; t.Debut.Less(e.Since) {
+		if t.Debut = e.Since; current.Era < e.Since.Era {
+			t = t.Held(HoldRecalled)
+		}
+	}
 	for _, edition := range t.Editions { // A version's entry has the stamp of its title's recall, and may come without that.
 		e := lost.Latest[Key{Kind: Terms, Track: edition.First}]
 		if e.Ref = edition.Ref(); e.Withdrawn {

@@ -153,7 +153,7 @@ func (w *world) merge(parts []*Part) {
 				continue
 			}
 			switch e.Kind {
-			case Withdrawal, StartDate, EndDate, Recall:
+			case Withdrawal, StartDate, EndDate, Recall, Cull:
 				t := titles[e.Track]
 				t.ID = e.Track
 				titles[e.Track] = t

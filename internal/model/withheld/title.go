@@ -31,6 +31,8 @@ type Title struct {
 	// Recalls has the last Recall of each restored era, so that none hides another which a restore has lost. That of the first
 	// era is among the Stamps, where 4616f6b5 kept any.
 	Recalls []Word
+	// Debut is set if a restored origin took the title as new. It may have lost versions with a lower rating, which it can't compare.
+	Debut Stamp
 	// Editions are the versions that are kept, the current one last. A title that is purged, or lost, has none.
 	Editions []Edition
 }
@@ -100,6 +102,8 @@ func (t Title) original() (e Edition) {
 	return e
 }
 
+func debutOf(title chunk.TrackID) Key { return Key{Kind: Cull, Subject: "debut", Track: title} }
+
 // Entries gives those that list the title.
 func (t Title) Entries() (entries []Entry) {
 	for _, e := range t.Editions {
@@ -123,6 +127,9 @@ func (t Title) Entries() (entries []Entry) {
 	add(EndDate, t.End, Entry{Until: t.Until})
 	add(Recall, t.Recall, Entry{})
 	add(Cull, t.Cull, Entry{})
+	if t.Debut != (Stamp{}) {
+		entries = append(entries, Entry{Key: debutOf(t.ID), Since: t.Debut})
+	}
 	for _, word := range t.Recalls {
 		entries = append(entries, Entry{Key: Key{Kind: Recall, Subject: fmt.Sprint(word.Since.Era), Track: t.ID}, Since: word.Since, Ref: word.Ref})
 	}
@@ -143,6 +150,9 @@ func (t Title) Published(next Edition, from, until Date, isClosed bool, now Stam
 		t.Until, t.End.Since = until.Unix, now
 	}
 	wasPurged := t.Withdrawn && len(t.Editions) == 0
+	if len(t.Editions) == 0 && !wasPurged && now.Era > 1 {
+		t.Debut = now
+	}
 	if t.current().First != next.First {
 		t.Editions = append(slices.Clip(t.Editions), next)
 	}

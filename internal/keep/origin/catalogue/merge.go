@@ -182,7 +182,8 @@ func (e *Edit) merged(lost withheld.Lost, ids []chunk.TrackID, horizons []withhe
 	terms.ID = e.terms.ID
 	terms = terms.Bereft(lost, horizons)
 	isSame := func(a, b withheld.Edition) bool { return a.IsPurged == b.IsPurged }
-	isNews = terms.Stamps != e.terms.Stamps || !slices.Equal(terms.Recalls, e.terms.Recalls) || terms.Hold != e.terms.Hold || !slices.EqualFunc(terms.Editions, e.terms.Editions, isSame)
+	hasNewWord := terms.Stamps != e.terms.Stamps || terms.Debut != e.terms.Debut || !slices.Equal(terms.Recalls, e.terms.Recalls)
+	isNews = hasNewWord || terms.Hold != e.terms.Hold || !slices.EqualFunc(terms.Editions, e.terms.Editions, isSame)
 	return terms, isNews && e.State != originapi.Unknown
 }
 

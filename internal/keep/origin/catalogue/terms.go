@@ -104,7 +104,7 @@ func (c *Library) termsOf(entry originapi.Title) withheld.Title {
 	}
 	slices.Reverse(t.Editions)
 	if entry.Stamps != nil {
-		t.Stamps, t.Recalls = *entry.Stamps, entry.Recalls
+		t.Stamps, t.Recalls, t.Debut = *entry.Stamps, entry.Recalls, entry.Debut
 	} else if entry.Changes > 1 || t.From != 0 || t.Until != 0 { // An earlier release wrote it, and may have changed any term.
 		last := withheld.Stamp{Era: trust.FirstEra, Count: int64(entry.Changes)}
 		t.Withdrawal.Since, t.Start.Since, t.End.Since = last, last, last

@@ -276,7 +276,8 @@ func (e *Edit) write(ctx context.Context, conditions []clientv3.Cmp, ops ...clie
 
 // put gives the write of the entry, with its terms.
 func (e *Edit) put() clientv3.Op {
-	e.Stamps, e.Recalls, e.Hold, e.Held = new(e.terms.Stamps), e.terms.Recalls, e.terms.Hold, originapi.HeldFor(e.terms.Hold)
+	e.Stamps, e.Recalls, e.Debut = new(e.terms.Stamps), e.terms.Recalls, e.terms.Debut
+	e.Hold, e.Held = e.terms.Hold, originapi.HeldFor(e.terms.Hold)
 	return e.catalogue.titles.put(e.Name, e.Title)
 }
 
