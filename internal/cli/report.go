@@ -21,7 +21,7 @@ func reportCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:     "report DIR",
 		Short:   "Write a scenario's planning report, as one HTML file",
-		Long:    "Plan and simulate a scenario as it is, and rank new sites, faster backhauls, larger disks and larger tablets by their\ngain for their price. Prices are for a month, in any one currency.",
+		Long:    "Plan and simulate a scenario as it is, and rank new sites, faster backhauls, larger disks and larger tablets by their\ngain for their price, less the cellular that they save. Prices are for a month, in any one currency.",
 		Example: "  roadside report city --out city.html --site-price 90 --backhaul-price 25 --disk-price 1 --tablet-price 2 --gb-price 0.5",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
@@ -79,7 +79,7 @@ func reportCommand() *cobra.Command {
 	f.Float64Var(&m.DiskPrice, "disk-price", 0, "price of doubling one disk")
 	f.Float64Var(&m.TabletPrice, "tablet-price", 0, "price of enlarging one tablet")
 	f.Float64Var(&m.TabletGB, "tablet-gb", m.TabletGB, "room of a larger tablet")
-	f.IntVar(&m.Tablets, "fleet-tablets", 0, "tablets to enlarge (default the most that play at once)")
+	f.IntVar(&m.Tablets, "fleet-tablets", 0, "tablets to enlarge (default all of the scenario's)")
 	f.Float64Var(&m.GBPrice, "gb-price", 0, "price of a GB of cellular")
 	f.Float64Var(&m.Hours, "hours", m.Hours, "hours like the scored ones that make a month")
 	f.BoolVar(&asJSON, "json", false, "also print the figures, as one JSON object")

@@ -13,7 +13,7 @@ const flatteringShare = 0.05
 
 // Assumptions say in words what a scenario's figures rest on.
 type Assumptions struct {
-	// Made has a sentence for each of the catalogue, the viewers, the sites, the radios and cellular.
+	// Made has a sentence for each of the catalogue, the viewers, their views, the sites, the radios and cellular.
 	Made []string `json:"made"`
 	// Hopeful has one for each of them that makes the figures better than a real city's would be.
 	Hopeful []string `json:"hopeful,omitempty"`
@@ -46,6 +46,7 @@ func Assumed(city *City, live *Live) (a Assumptions) {
 		fmt.Sprintf("%s in %s, with chunks of %s for %g s. One disk holds %s of them in full size.", english.Plural(len(city.Titles), "title", ""),
 			english.Plural(city.Rungs(), "picture size", ""), humanize.Bytes(uint64(city.ChunkBytes)), city.ChunkS, heldText),
 		fmt.Sprintf("%s of %.4g GB in %s%s.", english.Plural(len(live.Vehicles), "tablet", ""), city.TabletGB, english.Plural(vehicles, "vehicle", ""), seats),
+		fmt.Sprintf("The viewing, %s, is made up, unless you have put measured views in views.csv.", english.Plural(len(live.Views), "view", "")),
 		fmt.Sprintf("The usual site has %.4g GB of disk and %.4g Mbps of backhaul.", disk, backhaul),
 		fmt.Sprintf("Radios send up to %.4g Mbps, and %.4g to one tablet. They are %s, have %.0f%% of a full signal on average, and take %g s to join.",
 			city.RadioAPMbps, city.RadioLinkMbps, radio, 100*signal, city.JoinS),

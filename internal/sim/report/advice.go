@@ -26,8 +26,10 @@ func rank(purchases []Purchase) {
 			return -2
 		case p.Price == 0:
 			return -1
+		case p.NetPrice <= 0:
+			return math.Inf(1)
 		}
-		return p.Gain / p.Price
+		return p.Gain / p.NetPrice
 	}
 	slices.SortStableFunc(purchases, func(p, q Purchase) int {
 		return cmp.Or(cmp.Compare(worth(q), worth(p)), cmp.Compare(q.Gain, p.Gain))
@@ -44,7 +46,11 @@ func (r *Report) advise() string {
 		}
 	}
 	effect := func(p Purchase) string {
-		return fmt.Sprintf("%s: the late share goes from %.2f%% to %.2f%%.", p.Name, 100*r.Result.LateShare, 100*p.LateShare)
+		text := fmt.Sprintf("%s: the late share goes from %.2f%% to %.2f%%.", p.Name, 100*r.Result.LateShare, 100*p.LateShare)
+		if p.Price > 0 && p.NetPrice <= 0 {
+			text += " The cellular that it saves pays for it."
+		}
+		return text
 	}
 	lackPrices := english.OxfordWordSeries(unpriced, "or")
 	switch {

@@ -35,3 +35,23 @@ func TestAGainWithinChanceIsNotRecommended(t *testing.T) {
 	require.Contains(t, text(b, "purchases"), "None of these lowers the late share by more than chance")
 	require.NotContains(t, text(b, "upgrades"), "The best of these")
 }
+
+func TestTheBestBuyCountsTheCellularThatItSavesAndAllTheTabletsThatItEnlarges(t *testing.T) {
+	city, live := twoLines(t)
+	build := func(gbPrice float64) *report.Report {
+		market := report.DefaultMarket()
+		market.Next, market.TabletGB, market.SitePrice, market.TabletPrice, market.GBPrice = 2, 16, 100, 1000, gbPrice
+		r, err := report.Build(t.Context(), city, live, report.Options{Market: market, Progress: func(string) {}})
+		require.NoError(t, err)
+		return r
+	}
+	free := build(0)
+	sites, tablets := free.Purchases[0], free.Purchases[1]
+	require.Equal(t, "2 new sites", sites.Name)
+	require.EqualValues(t, 1000*len(live.Vehicles), tablets.Price)
+
+	dear := build(2 * tablets.Price / (free.Cellular.GB - tablets.Cellular.GB))
+	require.Equal(t, tablets.Name, dear.Purchases[0].Name)
+	require.InDelta(t, -tablets.Price, dear.Purchases[0].NetPrice, 1e-3)
+	require.Contains(t, text(open(t, dear), "purchases"), "The cellular that it saves pays for it")
+}

@@ -47,7 +47,7 @@ type Report struct {
 
 	Market   Market `json:"market"`
 	Cellular Bill   `json:"cellular"`
-	// Purchases are in order of their gain for their price. Those without a price follow, in order of their gain, and then those that gain by chance.
+	// Purchases are in order of their gain for their net price. Those without a price follow, in order of their gain, and then those that gain by chance.
 	Purchases []Purchase `json:"purchases"`
 	// Chance is the least gain that counts, and Advice what the purchases show, in a sentence or two.
 	Chance float64 `json:"chance"`
@@ -89,7 +89,7 @@ func Build(ctx context.Context, city *scenario.City, live *scenario.Live, opt Op
 	r.DiskShare, r.Events, r.Assumptions = city.DiskShare(), sumUp(live.Events), scenario.Assumed(city, live)
 	r.Market, r.HasPaths, r.Chance = opt.Market, live.HasPaths(), chanceOf(live.Views)
 	r.Market.BackhaulMbps = cmp.Or(r.Market.BackhaulMbps, 2*city.BackhaulMbps)
-	r.Market.Tablets = cmp.Or(r.Market.Tablets, mostAtOnce(live.Views, city.ChunkS))
+	r.Market.Tablets = cmp.Or(r.Market.Tablets, len(live.Vehicles))
 	opt.Progress("counting copies")
 	in := plan.FromCity(city, false)
 	if len(in.Tracks) == 0 { // All titles come with the release.

@@ -93,7 +93,7 @@ func TestReport(t *testing.T) {
 	const wheelIsThePages = `byId("map").dispatchEvent(new WheelEvent("wheel", {deltaY: 50, cancelable: true, ctrlKey: %t}))`
 	require.True(t, browsertest.Eval[bool](b, fmt.Sprintf(wheelIsThePages, false)))
 	require.False(t, browsertest.Eval[bool](b, fmt.Sprintf(wheelIsThePages, true)))
-	require.True(t, browsertest.Eval[bool](b, `weakest.every((site) => lateScale.classOf(lateChunks(site)) === lateScale.classes.length - 1)`))
+	require.True(t, browsertest.Eval[bool](b, `lateScale.classOf(lateChunks(weakest[0])) === lateScale.classes.length - 1`))
 }
 
 func TestReportOfACityThatStartsWithNoTitles(t *testing.T) {
@@ -138,4 +138,18 @@ func TestReportSaysWhatWasSimulatedAndFitsAPhone(t *testing.T) {
 	const fiveLines = 110
 	require.Less(t, browsertest.Eval[int](b, `document.querySelector("#upgrades tr:last-child").offsetHeight`), fiveLines)
 	b.Screenshot("report-narrow")
+}
+
+func TestTheMapKeepsRedForTheWorstAndTheViewingIsSaidToBeMadeUp(t *testing.T) {
+	city, live, err := citygen.Generate(citygen.Town())
+	require.NoError(t, err)
+	r, err := report.Build(t.Context(), city, live, report.Options{SkipUpgrades: true, Progress: func(string) {}})
+	require.NoError(t, err)
+	for i := range r.Sites {
+		r.Sites[i].Shares = score.Shares{ScoredChunks: 1000, LateShare: 0.003}
+	}
+	r.Sites[5].Shares = score.Shares{ScoredChunks: 2000, LateShare: 0.5}
+	b := open(t, r)
+	require.Equal(t, []string{"#8fc3a6", "#b3202c"}, browsertest.Eval[[]string](b, `[3, 1000].map((late) => lateScale.classes[lateScale.classOf(late)].colour)`))
+	require.Contains(t, text(b, "assumptions"), "made up")
 }

@@ -23,7 +23,7 @@ type Market struct {
 	// BackhaulMbps and TabletGB are what an upgrade has. 0 Mbps means twice the city's usual backhaul.
 	BackhaulMbps float64 `json:"backhaul_mbps"`
 	TabletGB     float64 `json:"tablet_gb"`
-	// Tablets counts the fleet's. 0 means the most that play at once.
+	// Tablets counts the fleet's. 0 means the scenario's, all of which are enlarged.
 	Tablets int `json:"tablets"`
 	// Hours of viewing like the scored window's make a month.
 	Hours float64 `json:"hours"`
@@ -72,6 +72,8 @@ type Purchase struct {
 	// Gain is what it takes off the late share, and Price is 0 if none was given.
 	Gain  float64 `json:"gain"`
 	Price float64 `json:"price"`
+	// NetPrice is that less the cellular which it saves. It is 0 or less for one that pays for itself, and 0 without a Price.
+	NetPrice float64 `json:"net_price"`
 	// ByChance says that the gain is too small to be told from none.
 	ByChance bool `json:"by_chance"`
 	// Items are its sites, the best first.
@@ -109,6 +111,9 @@ func (b buyer) try(ctx context.Context, name string, city scenario.City, live sc
 func (b buyer) add(u Upgrade, price float64, aps []scenario.AP, picks []siting.Pick) {
 	p := Purchase{Upgrade: u, Gain: b.Result.LateShare - u.LateShare, Price: price}
 	p.ByChance = p.Gain < b.Chance
+	if price > 0 {
+		p.NetPrice = price + u.Cellular.Money - b.Cellular.Money
+	}
 	var modelled float64
 	for _, pick := range picks {
 		modelled += pick.Gain
@@ -201,20 +206,6 @@ func (b buyer) tryTablets(ctx context.Context) error {
 	}
 	b.add(u, b.Market.TabletPrice*float64(b.Market.Tablets), nil, nil)
 	return nil
-}
-
-// mostAtOnce stands in for the size of the fleet, since a timetable may make a vehicle of each trip.
-func mostAtOnce(views []scenario.View, chunkS float64) (most int) {
-	var ends []float64
-	for _, v := range views {
-		ends = append(ends, v.Start+float64(v.Chunks)*chunkS)
-	}
-	slices.Sort(ends)
-	for i, v := range views {
-		ended, _ := slices.BinarySearch(ends, v.Start)
-		most = max(most, i+1-ended)
-	}
-	return most
 }
 
 // heldShares gives, by title, the share of its first third that an access point has. Few views go further.

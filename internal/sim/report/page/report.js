@@ -47,22 +47,27 @@ byId("figures").append(...ofLadder(
   figure(result.viewing_loss.toFixed(2), "viewing loss: 0 is perfect, and 1 the smallest picture throughout")));
 
 const purchases = report.purchases ?? [];
-const perPoint = (price, gain) => (price && gain > 0 ? money(price / (100 * gain)) : "–");
+const ofCellular = (...items) => (market.gb_price ? items : []);
+function perPoint({ price, net_price: net }, gain, items = 1) {
+  if (!price || gain <= 0) return "–";
+  return net > 0 ? money(net / items / (100 * gain)) : "pays for itself";
+}
 
 byId("purchases").hidden = !purchases.length;
 byId("purchases").append(
   element("p", {}, report.advice ?? ""),
-  table(["", "points gained", "price a month", "price of a point", "late", ...ofLadder("viewing loss"), "cellular a month"], purchases.map((p) => [
-    p.name, points(p.gain), p.price ? money(p.price) : "–", p.by_chance ? "chance" : perPoint(p.price, p.gain), percent(p.late_share),
+  table(["", "points gained", "price a month", ...ofCellular("less cellular saved"), "price of a point", "late", ...ofLadder("viewing loss"), "cellular a month"], purchases.map((p) => [
+    p.name, points(p.gain), p.price ? money(p.price) : "–", ...ofCellular(p.price ? money(p.net_price) : "–"),
+    p.by_chance ? "chance" : perPoint(p, p.gain), percent(p.late_share),
     ...ofLadder(p.viewing_loss.toFixed(2)), bill(p.cellular)])),
   remark("Each row is planned and simulated by itself, so gains don't add up. A point is 1% of all chunks brought on time. " +
     `A gain of under ${points(report.chance)} is mostly chance, and ranks last. ` +
     (purchases.every((p) => p.price) ? "" : "Rows without a price follow those with one: roadside report --help has the flags. ") +
     (report.has_paths ? "" : "No new site is proposed, since the scenario has no paths.csv. roadside import writes one, unless it has only Wi-Fi logs.")));
-byId("items").append(...purchases.filter((p) => p.items && !p.by_chance).map(({ name, items, price }) => element("div", { className: "card" },
-  element("h2", {}, `${name}, the best first`),
-  longTable(["site", "latitude, longitude", "points gained", "price of a point"], items.map((item) =>
-    [item.name, position(item), (100 * item.gain).toFixed(3), perPoint(price / items.length, item.gain)])))));
+byId("items").append(...purchases.filter((p) => p.items && !p.by_chance).map((p) => element("div", { className: "card" },
+  element("h2", {}, `${p.name}, the best first`),
+  longTable(["site", "latitude, longitude", "points gained", "price of a point"], p.items.map((item) =>
+    [item.name, position(item), (100 * item.gain).toFixed(3), perPoint(p, item.gain, p.items.length)])))));
 
 function bestUpgrade() {
   const [key, name, shown] = hasLadder ? ["viewing_loss", "viewing loss", (loss) => loss.toFixed(2)] : ["late_share", "the late share", percent];
@@ -93,10 +98,10 @@ byId("causes").append(table(["cause", "share of all chunks"], highest(Object.ent
 
 const map = new CityMap(byId("map"), { inScrollingPage: true });
 map.setRoads(report.roads ?? []);
-// The map and the table both go by the number of late chunks, and the table's rows are the map's worst class.
+// The map and the table both go by the number of late chunks. Red is for a third of the worst site's, or more.
 const weakest = highest(sites.filter(lateChunks), lateChunks);
-const worst = weakest.length ? lateChunks(weakest.at(-1)) : 1;
-const limits = [...new Set([1, worst / 10, worst / 3, worst].map(Math.ceil))];
+const worst = weakest.length ? lateChunks(weakest[0]) : 1;
+const limits = [...new Set([1, worst / 30, worst / 10, worst / 3].map(Math.ceil))];
 const colours = ["#2c7fb8", "#8fc3a6", "#f2c14e", "#ec8436"].slice(0, limits.length).concat("#b3202c");
 const lateScale = limitScale(limits, ["none late", ...limits.map((limit) => `${count(limit)} or more`)], "no viewers", colours);
 map.show(sites, lateScale, (i) => (sites[i].scored_chunks ? lateChunks(sites[i]) : null), (i) =>
