@@ -346,11 +346,22 @@ var siteList = historyList[fleetapi.SiteSums]{
 	ask:      (*fleetapi.Client).SiteHistory,
 	headings: "SITE\tSERVED\tHITS\tLATE\tRADIO\tBACKHAUL\tFULL FOR\tWORTH\tUPLINK\tPICTURE LOST\tDOWN",
 	cells: func(s *fleetapi.SiteSums, zone *time.Location) string {
-		link := func(mbps, use float64) string { return fmt.Sprintf("%.1f Mbps, %.0f%% used", mbps, 100*use) }
-		return cells(nameAndHour(s.Name, s.Hour, zone), byteSize(s.ServedBytes), percent(s.HitShare), percent(s.LateShare), link(s.RadioMbps, s.RadioUse),
-			link(s.BackhaulMbps, s.BackhaulUse), timeSpan(s.BackhaulFullSeconds), fmt.Sprintf("%.3f", s.BackhaulWorth), fmt.Sprintf("%.1f Mbps", s.UplinkMbps),
+		link := func(mbps, use float64) string {
+			return ifMeasured(mbps, fmt.Sprintf("%.1f Mbps, %.0f%% used", mbps, 100*use))
+		}
+		return cells(nameAndHour(s.Name, s.Hour, zone), byteSize(s.ServedBytes), ifMeasured(s.ServedBytes, percent(s.HitShare)),
+			ifMeasured(s.Requests, percent(s.LateShare)), link(s.RadioMbps, s.RadioUse), link(s.BackhaulMbps, s.BackhaulUse), timeSpan(s.BackhaulFullSeconds),
+			ifMeasured(s.UpSeconds, fmt.Sprintf("%.3f", s.BackhaulWorth)), ifMeasured(s.UplinkMbps, fmt.Sprintf("%.1f Mbps", s.UplinkMbps)),
 			timeSpan(s.LostSeconds), timeSpan(s.DownSeconds))
 	},
+}
+
+// ifMeasured leaves a cell empty if what its figure rests on is 0.
+func ifMeasured[N int64 | float64](basis N, cell string) string {
+	if basis == 0 {
+		return ""
+	}
+	return cell
 }
 
 func groupCells(g *fleetapi.GroupSums, zone *time.Location) string {

@@ -49,7 +49,7 @@ With any flag but --json it lists incidents from the history, as roadside histor
 		if err != nil || f.asJSON || len(args) == 0 {
 			return err
 		}
-		printLastDay(ctx, client, out, args[0])
+		printLastDay(ctx, client, out, groups.NameFor(args[0]))
 		return nil
 	})
 }
@@ -86,6 +86,9 @@ func printGroupRows(w io.Writer, kind string, groups []fleetapi.Group) {
 		name, cellular := kind+g.Name, byteSize(g.CellularBytes)
 		if g.Line != "" {
 			name += " on " + g.Line
+		}
+		if g.UnheardSeconds > 0 {
+			name += fmt.Sprintf(" (not heard for %s)", timeSpan(g.UnheardSeconds))
 		}
 		if g.Capped {
 			cellular += ", capped"

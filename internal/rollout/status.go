@@ -74,7 +74,7 @@ type Repair struct {
 	Since            float64
 	LostAPs          int
 	GraceSecondsLeft float64
-	// ShortfallBytes is what the remaining disks have no room for.
+	// ShortfallBytes is what the remaining disks have no room for. In any other stage than "shortfall" it is not known.
 	ShortfallBytes int64
 	// Exempt is known once the bulk has ended.
 	Exempt Excused
@@ -238,7 +238,7 @@ func (l *Leader) repairStatus(now float64) *Repair {
 		return nil
 	}
 	found := a.finding()
-	r := &Repair{Since: l.snapshot.State.Active.LostSince, LostAPs: out, GraceSecondsLeft: l.agenda.graceLeft(now), ShortfallBytes: found.NoRoomBytes}
+	r := &Repair{Since: l.snapshot.State.Active.LostSince, LostAPs: out, GraceSecondsLeft: l.agenda.graceLeft(now)}
 	if c.suspect && r.Since == 0 {
 		r.GraceSecondsLeft = 0 // It begins with the repair, and none is planned.
 	}
@@ -259,9 +259,9 @@ func (l *Leader) repairStatus(now float64) *Repair {
 	case found.Stage < stages[ReasonBulk]:
 		r.Stage = "bulk"
 	case found.NoRoomCopies > 0 && c.back > 0: // The room was counted without those that have returned.
-		r.Stage, r.ShortfallBytes = "early", 0
+		r.Stage = "early"
 	case found.NoRoomCopies > 0:
-		r.Stage = "shortfall"
+		r.Stage, r.ShortfallBytes = "shortfall", found.NoRoomBytes
 	case found.ShortCopies > 0:
 		r.Stage = "missing"
 	case found.ExemptCopies > 0:

@@ -116,6 +116,8 @@ type Group struct {
 	Line    string `json:"line,omitempty"`
 	Version string `json:"version,omitempty"`
 	Capped  bool   `json:"capped,omitempty"`
+	// UnheardSeconds is the time since the last report, if that told of a viewer and the next is overdue. The figures lack that time.
+	UnheardSeconds float64 `json:"unheard_seconds,omitempty"`
 	Experience
 	// Suspects are the access points that had a fault when it passed them, in that time.
 	Suspects []Suspect `json:"suspects"`

@@ -40,6 +40,7 @@ class CityMap {
   #view = null; // pixel = (x + lon * scale * squeeze, y - lat * scale)
   #drawn = null; // the view that the layers show
   #pointed = null; // the pixel that the tip is about
+  #focused = -1; // the site that it is about alone, whatever shares its dot
   #roadsStale = true; #moved = false; #timer = 0;
 
   // In a page that scrolls, the wheel and a finger moving up or down are left to the page.
@@ -84,6 +85,8 @@ class CityMap {
 
   // show colours the sites by a scale. value and describe take a site's index.
   show(sites, scale, value, describe) {
+    const moved = sites.indexOf(this.#sites[this.#focused]);
+    if (moved >= 0) this.#focused = moved;
     this.#sites = sites;
     this.#classes = scale.classes;
     this.#classOfSite = sites.map((_, i) => scale.classOf(value(i)));
@@ -96,19 +99,19 @@ class CityMap {
       return element("span", {}, swatch, `${label} (${count(tally[i])})`);
     }));
     if (!this.#timer) this.#draw();
-    this.#point(this.#pointed);
+    this.#point(this.#pointed, this.#focused);
   }
 
-  // focus brings a site to the middle, near enough to tell it from its neighbours, and shows its tip.
+  // focus brings a site to the middle, near enough to tell it from its neighbours, and shows its tip. With no such site it shows none.
   focus(i) {
     const site = this.#sites[i], streetScale = 12000;
-    if (!site || !this.#view) return;
+    if (!site || !this.#view) return this.#point(null);
     const middle = [this.#box.clientWidth / 2, this.#box.clientHeight / 2], factor = Math.max(streetScale / this.#view.scale, 1);
     const { scale, squeeze } = this.#view, grown = scale * factor;
     this.#view = { squeeze, scale: grown, x: middle[0] - site.lon * grown * squeeze, y: middle[1] + site.lat * grown };
     this.#moved = true;
     this.#draw();
-    this.#point(middle);
+    this.#point(middle, i);
     this.#box.scrollIntoView({ block: "nearest" });
   }
 
@@ -201,12 +204,13 @@ class CityMap {
   }
 
   // point shows the tip for a pixel, or none for null.
-  #point(pixel) {
+  #point(pixel, focused = -1) {
     this.#pointed = pixel;
+    this.#focused = focused;
     const found = pixel && this.#view ? this.#sitesAt(...pixel) : [];
     this.#tip.hidden = !found.length;
     if (!found.length) return;
-    const texts = found.slice(0, CityMap.#mostInTip).map((i) => this.#describe(i));
+    const texts = (found.includes(focused) ? [focused] : found.slice(0, CityMap.#mostInTip)).map((i) => this.#describe(i));
     if (found.length > texts.length) texts.push(`and ${count(found.length - texts.length)} more here`);
     this.#tip.textContent = texts.join("\n\n");
     const [x, y] = pixel;

@@ -10,6 +10,8 @@ const (
 	mostVehicles, mostLines = 1 << 18, 1 << 11
 	// The access points that are remembered of each: more than either passes within the window.
 	vehicleSites, lineSites = 24, 1024
+	// overdueSeconds is more than a tablet with a viewer leaves between reports, even over cellular.
+	overdueSeconds = 60
 )
 
 // A Board holds the figures of a whole fleet.
@@ -34,6 +36,8 @@ type Group struct {
 	Line, Version string
 
 	heard float64
+	// told is when a vehicle made its latest report, and viewed when it made the latest that told of a viewer.
+	told, viewed float64
 	// cappedUntil outlasts the reports of a vehicle's other tablets.
 	cappedUntil float64
 	figures     window
@@ -111,6 +115,10 @@ func (b *Board) addToWindows(now float64, r *Report, figures *Figures, passes []
 	if vehicle != nil {
 		hear(vehicle, vehicleSites)
 		vehicle.Line, vehicle.Version = r.Line, r.Version
+		vehicle.told = max(vehicle.told, now-float64(r.Age))
+		if figures[PlayedSeconds]+figures[StalledSeconds]+figures[Starts] > 0 {
+			vehicle.viewed = max(vehicle.viewed, now-float64(r.Age))
+		}
 		if r.Capped {
 			vehicle.cappedUntil = now + WindowSeconds
 		}
@@ -153,3 +161,12 @@ func (g *Group) Figures(now float64) Figures { return g.figures.total(now) }
 
 // IsCapped reports a vehicle with a tablet that has said, within the window, that its cellular is spent.
 func (g *Group) IsCapped(now float64) bool { return now < g.cappedUntil }
+
+// Unheard gives the seconds since a vehicle's latest report, if that told of a viewer and the next is overdue. Either the
+// film has ended, or the vehicle has no link, and may be stalled. It is 0 otherwise.
+func (g *Group) Unheard(now float64) float64 {
+	if g.viewed == 0 || g.viewed < g.told || now < g.told+overdueSeconds {
+		return 0
+	}
+	return now - g.told
+}

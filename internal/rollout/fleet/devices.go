@@ -169,14 +169,14 @@ func countDevices(list []fleetapi.Device, kind trust.Role) fleetapi.DeviceCounts
 
 // deviceFilter reads a query's kind, state, group and search.
 func deviceFilter(query url.Values) (wanted func(*fleetapi.Device) bool, err error) {
-	kind, state, search := trust.Role(query.Get("kind")), query.Get("state"), folded(query.Get("search"))
+	kind, state, search := trust.Role(query.Get("kind")), query.Get("state"), fleetapi.Folded(query.Get("search"))
 	if !slices.Contains([]trust.Role{"", trust.RoleAP, trust.RoleTablet}, kind) {
 		return nil, wire.Errorf(http.StatusBadRequest, "the kind is ap or tablet, not %.40q", kind)
 	}
 	if !slices.Contains([]string{"", fleetapi.DeviceNew, fleetapi.DeviceHeard, fleetapi.DeviceQuiet}, state) {
 		return nil, wire.Errorf(http.StatusBadRequest, "the state is new, heard or quiet, not %.40q", state)
 	}
-	matches := func(text string) bool { return search == "" || strings.Contains(folded(text), search) }
+	matches := func(text string) bool { return search == "" || strings.Contains(fleetapi.Folded(text), search) }
 	return func(d *fleetapi.Device) bool {
 		isOfKind, isInState := kind == "" || kind == d.Kind, state == "" || state == d.State
 		isInGroup := query.Get("group") == "" || query.Get("group") == d.Group

@@ -198,7 +198,7 @@ func (p *passengers) suspects(v *fleetView) func(*experience.Group) []fleetapi.S
 }
 
 func (s *surveyor) listPassengers(r *http.Request) (fleetapi.Groups, error) {
-	search := folded(r.URL.Query().Get("search"))
+	search := fleetapi.Folded(r.URL.Query().Get("search"))
 	v, err := s.survey(r.Context())
 	if err != nil {
 		return fleetapi.Groups{}, err
@@ -208,13 +208,13 @@ func (s *surveyor) listPassengers(r *http.Request) (fleetapi.Groups, error) {
 	defer p.mu.Unlock()
 	suspects := p.suspects(&v.fleetView)
 	byName := func(name string, _ *experience.Group) bool {
-		return search == "" || strings.Contains(folded(name), search)
+		return search == "" || strings.Contains(fleetapi.Folded(name), search)
 	}
 	groups := fleetapi.Groups{Lines: worstGroups(p.board.Lines(), byName, suspects)}
 	wanted := byName
-	if slices.ContainsFunc(groups.Lines, func(line fleetapi.Group) bool { return folded(line.Name) == search }) {
+	if slices.ContainsFunc(groups.Lines, func(line fleetapi.Group) bool { return fleetapi.Folded(line.Name) == search }) {
 		wanted = func(name string, vehicle *experience.Group) bool {
-			return folded(vehicle.Line) == search || folded(name) == search
+			return fleetapi.Folded(vehicle.Line) == search || fleetapi.Folded(name) == search
 		}
 	}
 	groups.Vehicles = worstGroups(p.board.Vehicles(), wanted, suspects)
@@ -225,19 +225,19 @@ func (s *surveyor) listPassengers(r *http.Request) (fleetapi.Groups, error) {
 // outrank a crowded line's.
 func worstGroups(groups map[string]*experience.Group, wanted func(string, *experience.Group) bool, suspects func(*experience.Group) []fleetapi.Suspect) []fleetapi.Group {
 	type ranked struct {
-		name              string
-		stalled, failures float64
+		name                       string
+		stalled, failures, unheard float64
 	}
 	var found []ranked
 	at := now()
 	for name, g := range groups {
 		if wanted(name, g) {
 			f := g.Figures(at)
-			found = append(found, ranked{name, f[experience.StalledSeconds], f[experience.Failures]})
+			found = append(found, ranked{name, f[experience.StalledSeconds], f[experience.Failures], g.Unheard(at)})
 		}
 	}
 	slices.SortFunc(found, func(a, b ranked) int {
-		byHarm := cmp.Or(cmp.Compare(b.stalled, a.stalled), cmp.Compare(b.failures, a.failures))
+		byHarm := cmp.Or(cmp.Compare(b.stalled, a.stalled), cmp.Compare(b.failures, a.failures), cmp.Compare(b.unheard, a.unheard))
 		return cmp.Or(byHarm, cmp.Compare(len(a.name), len(b.name)), strings.Compare(a.name, b.name))
 	})
 	listed := []fleetapi.Group{}
@@ -249,5 +249,8 @@ func worstGroups(groups map[string]*experience.Group, wanted func(string, *exper
 
 func describeGroup(name string, g *experience.Group, suspects []fleetapi.Suspect) fleetapi.Group {
 	figures := g.Figures(now())
-	return fleetapi.Group{Name: name, Line: g.Line, Version: g.Version, Capped: g.IsCapped(now()), Experience: fleetapi.ExperienceOf(&figures), Suspects: suspects}
+	return fleetapi.Group{
+		Name: name, Line: g.Line, Version: g.Version, Capped: g.IsCapped(now()), UnheardSeconds: g.Unheard(now()),
+		Experience: fleetapi.ExperienceOf(&figures), Suspects: suspects,
+	}
 }

@@ -22,3 +22,21 @@ func TestAShortfallEndsWhenTheLostAccessPointsReturn(t *testing.T) {
 		require.False(t, saysNoRoom && status.Repair.LostAPs == 0, "%+v", status.Repair)
 	}
 }
+
+func TestAnEarlierShortfallIsNotShownForANewLoss(t *testing.T) {
+	w := town(t)
+	w.cut(3, graceSeconds+250)
+	w.runUntil(w.now + graceSeconds + 200)
+	require.Positive(t, w.status().Repair.ShortfallBytes)
+	w.runUntil(w.now + 60)
+	require.NoError(t, w.settle())
+	w.cut(1, 1e6)
+	var hasSeenLoss bool
+	for end := w.now + 30; w.now < end; w.runUntil(w.now + 0.5) {
+		if repair := w.status().Repair; repair != nil {
+			hasSeenLoss = true
+			require.Zero(t, repair.ShortfallBytes, "%+v", repair)
+		}
+	}
+	require.True(t, hasSeenLoss)
+}

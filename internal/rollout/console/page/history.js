@@ -16,15 +16,16 @@ const incidentScale = {
   classOf(kind) { return Math.max(this.classes.findIndex((c) => c.label === kindWords[kind]), 0); },
 };
 const mbps = (rate) => `${rate.toFixed(1)} Mbps`;
+// Each has a heading, a site's figure, and perhaps what must be above 0 for there to be one.
 const ranks = {
   served: ["most served", (s) => bytes(s.served_bytes)],
-  hits: ["fewest hits", (s) => percent(s.hit_share)],
-  radio: ["slowest radio", (s) => mbps(s.radio_mbps)],
-  backhaul: ["slowest backhaul", (s) => mbps(s.backhaul_mbps)],
-  uplink: ["slowest uplink", (s) => mbps(s.uplink_mbps)],
+  hits: ["fewest hits", (s) => percent(s.hit_share), (s) => s.served_bytes],
+  radio: ["slowest radio", (s) => mbps(s.radio_mbps), (s) => s.radio_mbps],
+  backhaul: ["slowest backhaul", (s) => mbps(s.backhaul_mbps), (s) => s.backhaul_mbps],
+  uplink: ["slowest uplink", (s) => mbps(s.uplink_mbps), (s) => s.uplink_mbps],
   loss: ["most picture lost", (s) => duration(s.lost_seconds)],
   down: ["longest down", (s) => duration(s.down_seconds)],
-  upgrade: ["most helped by a faster backhaul", (s) => `worth ${s.backhaul_worth.toFixed(3)}, ${mbps(s.backhaul_mbps)}, full for ${duration(s.backhaul_full_seconds)}`],
+  upgrade: ["most helped by a faster backhaul", (s) => `worth ${s.backhaul_worth.toFixed(3)}, ${mbps(s.backhaul_mbps)}, full for ${duration(s.backhaul_full_seconds)}`, (s) => s.up_seconds || s.backhaul_worth],
 };
 
 const zoned = (time) => new Date(time).toLocaleString([], { dateStyle: "short", timeStyle: "long" });
@@ -49,12 +50,12 @@ function lacks({ missing, left_out: leftOut }) {
     ...(leftOut ? [line(`Around then, the fleet told of ${counted(leftOut, "incident")} more than could be kept.`, "warn")] : [])];
 }
 
-// askHistory fills a card with what show makes of the answer. It gives that, or nothing if it failed or came too late.
+// askHistory fills a card with what show makes of the answer to a search, which may be a promise. It gives that, or nothing if it failed or came too late.
 async function askHistory(id, path, search, show) {
   const number = past.asked[id] = (past.asked[id] ?? 0) + 1;
   byId(id).replaceChildren(line("Searching", "faint"));
   try {
-    const answer = await get(`history/${path}?${new URLSearchParams(Object.entries(search).filter(([, value]) => value))}`);
+    const answer = await get(`history/${path}?${new URLSearchParams(Object.entries(await search).filter(([, value]) => value))}`);
     if (number !== past.asked[id]) return undefined;
     byId(id).replaceChildren(line(`${zoned(answer.from)} to ${zoned(answer.to)}`, "faint"), ...show(answer), ...lacks(answer));
     return answer;
@@ -67,7 +68,7 @@ async function askHistory(id, path, search, show) {
 function focusIncident(incident) {
   state.layer = incidentLayer;
   showMap();
-  if (past.placed.includes(incident)) map.focus(state.aps.length + past.placed.indexOf(incident));
+  map.focus(past.placed.includes(incident) ? state.aps.length + past.placed.indexOf(incident) : -1);
 }
 
 function incidentTable({ rows, more: hasMore }) {
@@ -79,10 +80,17 @@ function incidentTable({ rows, more: hasMore }) {
   return [table(["time", "vehicle", "what", "cause and place"], rows.toReversed().map(row)), ...(hasMore ? [line("There are earlier ones too: give a time.", "faint")] : [])];
 }
 
+// nameFor gives a name as the history has it, if a line or a vehicle of that name has lately reported.
+async function nameFor(typed, kind) {
+  const groups = typed && await get(`passengers?search=${encodeURIComponent(typed)}`).catch(() => null);
+  return namedAmong(groups?.[kind] ?? [], typed)?.name ?? typed;
+}
+
 function findIncidents() {
   const at = Date.parse(byId("past-time").value), iso = (ms) => new Date(ms).toISOString(); // in the browser's zone
   const period = Number.isNaN(at) ? {} : { from: iso(at - aroundMs), to: iso(at + aroundMs) };
-  return askHistory("incidents", "incidents", { line: byId("past-line").value.trim(), vehicle: byId("past-vehicle").value.trim(), limit: mostIncidents, ...period }, incidentTable);
+  const names = Promise.all([nameFor(byId("past-line").value.trim(), "lines"), nameFor(byId("past-vehicle").value.trim(), "vehicles")]);
+  return askHistory("incidents", "incidents", names.then(([line, vehicle]) => ({ line, vehicle, limit: mostIncidents, ...period })), incidentTable);
 }
 
 // findByName takes a name for a line's, and failing that for a vehicle's.
@@ -95,10 +103,11 @@ async function findByName(name) {
 }
 
 function rankSites() {
-  const rank = byId("rank").value, days = byId("rank-days").value, [heading, figureOf] = ranks[rank];
+  const rank = byId("rank").value, days = byId("rank-days").value, [heading, figureOf, basisOf = () => 1] = ranks[rank];
+  const row = (s) => [siteButton(s.name), basisOf(s) ? figureOf(s) : "not measured"];
   const from = days && new Date(Date.now() - days * dayMs).toISOString();
   return askHistory("ranked", "sites", { rank, from, limit: mostRanked }, ({ rows }) =>
-    [rows.length ? table(["access point", heading], rows.map((s) => [siteButton(s.name), figureOf(s)])) : line("None is on record.", "faint")]);
+    [rows.length ? table(["access point", heading], rows.map(row)) : line("None is on record.", "faint")]);
 }
 
 function startHistory() {

@@ -5,6 +5,7 @@ const mostRows = 6;
 const faultWords = { quiet: "radio quiet", slow: "radio slow", down: "down", away: "away", late: "often late" };
 // fold leaves out of a name or a search what nobody types exactly: case, accents and spare spaces.
 const fold = (text) => text.normalize("NFKD").replace(/[\u0300-\u036f]/g, "").toLowerCase().replace(/\s+/g, " ").trim();
+const namedAmong = (all, typed) => all.find(({ name }) => name === typed) ?? all.find(({ name }) => fold(name) === fold(typed));
 const faultOf = (ap) => ap.radio_fault ?? (ap.health === "down" ? "down" : null);
 
 // refill leaves a list alone while it says the same, so that a button isn't replaced under a finger. Otherwise the
@@ -26,6 +27,7 @@ const more = (all) => (all.length > mostRows ? [line(`and ${count(all.length - m
 function groupRow(group) {
   const choose = () => { byId("group").value = group.name; feeds.passengers.refresh(); };
   const trouble = [
+    ...(group.unheard_seconds ? [`not heard for ${duration(10 * Math.floor(group.unheard_seconds / 10))}`] : []),
     ...(group.suspects.length ? [counted(group.suspects.length, "suspect")] : []),
     ...(group.failures ? [`${count(group.failures)} refused`] : []), ...(group.capped ? ["capped"] : [])];
   return [element("button", { onclick: choose }, group.name),
@@ -42,6 +44,7 @@ function groupDetail(group) {
   return [
     line(`${group.name}: ${duration(group.played_seconds)} played, by rung ${rungs}. ${bytes(group.cellular_bytes)} of cellular. ` +
       `${count(group.misses)} of ${counted(group.misses + group.joins, "access point")} not joined.`),
+    ...(group.unheard_seconds ? [line("A film was playing at its last report. That has ended, or the vehicle has no link, and may be stalled.", "warn")] : []),
     group.suspects.length
       ? table(["on its way", "fault"], group.suspects.map(({ name, fault, over }) => [siteButton(name), faultWords[fault] + (over ? " then, but not now" : "")]))
       : line("No access point on its way had a fault when it passed.", "faint")];
@@ -49,7 +52,7 @@ function groupDetail(group) {
 
 function showGroups({ lines, vehicles }) {
   const wanted = fold(byId("group").value);
-  const chosen = [...lines, ...vehicles].find((group) => fold(group.name) === wanted);
+  const chosen = namedAmong([...lines, ...vehicles], byId("group").value);
   const none = wanted ? "No line or vehicle matches in that time." : "No tablet that has a line or a vehicle's name has reported.";
   const others = (groups) => groups.filter((group) => group !== chosen);
   refill("groups", [...(chosen ? [...groupTable(lines.includes(chosen) ? "line" : "vehicle", [chosen]), ...groupDetail(chosen)] : []),
@@ -63,10 +66,7 @@ function siteTable(heading, column, aps, value) {
   return [table([heading, column], aps.slice(0, mostRows).map((ap) => [siteButton(ap.name), value(ap)])), ...more(aps)];
 }
 
-function namedSite() {
-  const typed = byId("site").value, wanted = fold(typed);
-  return state.sites.find((ap) => ap.name === typed) ?? state.sites.find((ap) => fold(ap.name) === wanted);
-}
+const namedSite = () => namedAmong(state.sites, byId("site").value);
 
 function showSites() {
   const wanted = fold(byId("site").value), { sites } = state;
