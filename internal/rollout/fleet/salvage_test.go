@@ -23,16 +23,22 @@ import (
 	"velmora.example/roadside.git/internal/rollout/fleet"
 )
 
-// watchFilm sends a statement of 4 s, and gives the totals.
+// watchFilm sends a statement of 4 s until a receipt covers it, as a tablet does, and gives the totals.
 func (r *rig) watchFilm(number uint64) []fleetapi.Viewing {
 	r.havePublished("film")
 	entry := viewing.Entry{Month: viewing.MonthOf(time.Now()), Title: "film", Seconds: 4}
 	claim := &viewing.Claim{Meter: 7, Statements: []viewing.Statement{{Number: number, Entries: []viewing.Entry{entry}}}}
-	_, err := r.Operator.ClaimViewing(r.t.Context(), claim)
-	require.NoError(r.t, err)
-	rows, err := r.client.Viewing(r.t.Context(), "")
-	require.NoError(r.t, err)
-	return rows
+	for range 10 {
+		receipt, err := r.Operator.ClaimViewing(r.t.Context(), claim)
+		require.NoError(r.t, err)
+		rows, err := r.client.Viewing(r.t.Context(), "") // That saves it.
+		require.NoError(r.t, err)
+		if receipt.Saved >= number {
+			return rows
+		}
+	}
+	require.FailNow(r.t, "no receipt covers the statement")
+	return nil
 }
 
 func filmWatched(seconds float64) []fleetapi.Viewing {

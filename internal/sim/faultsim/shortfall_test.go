@@ -25,12 +25,12 @@ func TestAShortfallEndsWhenTheLostAccessPointsReturn(t *testing.T) {
 
 func TestAnEarlierShortfallIsNotShownForANewLoss(t *testing.T) {
 	w := town(t)
-	w.cut(3, graceSeconds+250)
+	w.cut(3, 1e6)
 	w.runUntil(w.now + graceSeconds + 200)
 	require.Positive(t, w.status().Repair.ShortfallBytes)
-	w.runUntil(w.now + 60)
-	require.NoError(t, w.settle())
-	w.cut(1, 1e6)
+	w.registry.retired = []int32{0, 1, 2} // A new plan fits the rest.
+	w.restsAt(t, "")
+	w.aps[3].crash(1e6, func() {})
 	var hasSeenLoss bool
 	for end := w.now + 30; w.now < end; w.runUntil(w.now + 0.5) {
 		if repair := w.status().Repair; repair != nil {
