@@ -13,7 +13,7 @@ const (
 	clockSlack = 5 * time.Minute
 	// apartPrefix, and the origin's month, name a book of time that is kept apart.
 	apartPrefix = "?/"
-	// UnsurePrefix, and a period, name time that may have been counted before, as in unsure/2030-01.
+	// UnsurePrefix goes before the period of time that may have been counted before, as in unsure/2030-01.
 	UnsurePrefix = "unsure/"
 )
 
