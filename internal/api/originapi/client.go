@@ -58,8 +58,8 @@ type Options struct {
 	OnForbidden func(error)
 }
 
-// Client calls an origin. It keeps to one node, and moves to the next when that one fails, is
-// silent or is not ready. It is safe for concurrent use.
+// Client calls an origin. It keeps to its home node, moves to another when that one fails, is
+// silent or is not ready, and goes back once it is ready again. It is safe for concurrent use.
 type Client struct {
 	// URLs has one https://host:port for each node. Do not change it.
 	URLs []string
@@ -76,7 +76,7 @@ type Client struct {
 	forbidden func(error)
 	preferred atomic.Int32
 	uploads   spread
-	servers   servers
+	roster    roster
 }
 
 // New makes a client for the nodes at the given addresses, each host, host:port or an https URL.
@@ -97,7 +97,7 @@ func New(addresses []string, who trust.Dialer, options Options) *Client {
 	for _, address := range addresses {
 		c.URLs = append(c.URLs, wire.URLOf(HostPort(address)))
 	}
-	c.preferred.Store(rand.Int32N(int32(max(len(addresses), 1))))
+	c.Number(rand.Uint64())
 	return c
 }
 
@@ -208,14 +208,13 @@ func (c *Client) rounds(ctx context.Context, request Request, use func(*http.Res
 	if len(c.URLs) == 0 {
 		return errors.New("no origin address is set")
 	}
+	c.lookHomeward() //nolint:contextcheck // It outlasts the call.
 	patience := newPatience(c.patience)
 	for round := 1; ; round++ {
 		var failures []error
-		first, hopeless, silent := int(c.preferred.Load()), true, false
+		hopeless, silent := true, false
 		wait := c.wait(request) * time.Duration(min(round, 4))
-		nodes := len(c.All())
-		for i := range nodes {
-			node := (first + i) % nodes
+		for _, node := range c.from(int(c.preferred.Load())) {
 			began := time.Now()
 			err := c.try(patience.watch(ctx), node, request, wait, use)
 			shed := request.optional && wire.Overloaded(err)
@@ -249,10 +248,6 @@ func (c *Client) wait(request Request) time.Duration {
 		return c.lag.quickWait()
 	}
 	return slowWait
-}
-
-func (c *Client) passOver(node int) {
-	c.preferred.CompareAndSwap(int32(node), int32((node+1)%len(c.All())))
 }
 
 func (c *Client) try(ctx context.Context, node int, request Request, wait time.Duration, use func(*http.Response) error) error {

@@ -5,8 +5,10 @@ import (
 	"context"
 	"errors"
 	"io"
+	"math/rand/v2"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"strconv"
 	"sync"
 	"sync/atomic"
@@ -47,7 +49,9 @@ func clientOf(t *testing.T, handlers ...http.HandlerFunc) *Client {
 		addresses = append(addresses, server.URL)
 	}
 	client := New(addresses, authority.Bundle, Options{})
-	client.preferred.Store(0)
+	for client.preferred.Load() != 0 || !slices.IsSorted(client.from(0)) {
+		client.Number(rand.Uint64())
+	}
 	return client
 }
 

@@ -35,8 +35,8 @@ const (
 	// node's agents out, and the longest keeps a fleet's handshakes from crowding out an election.
 	firstPause, longestPause = 2 * time.Second, 12 * time.Second
 	steady                   = 3 * silence
-	// homesick is the mean time between looks at whether the home node is back.
-	homesick = time.Minute
+	// homesick is the mean time between looks at whether the home node is back. The longest is half as much again.
+	homesick = 30 * time.Second
 	// movingTime spreads out the agents that go to a new node.
 	movingTime = 10 * time.Second
 
@@ -59,6 +59,7 @@ func (a *Agent) Run(ctx context.Context) {
 		a.config.Log.Error("no origin address is set")
 		return
 	}
+	a.config.Origin.Number(uint64(a.config.Index))
 	var beside sync.WaitGroup
 	defer beside.Wait()
 	beside.Go(func() { a.workOnDisk(ctx) })
@@ -121,7 +122,7 @@ func (a *Agent) another(node string) string {
 	return next
 }
 
-func (a *Agent) home() string { return a.config.Origin.Home(int(a.config.Index)) }
+func (a *Agent) home() string { return a.config.Origin.Home() }
 
 // converse runs one stream until it fails, or the agent moves.
 func (a *Agent) converse(ctx context.Context, node string) error {
@@ -196,7 +197,6 @@ func (a *Agent) listen(node string, stream *fleetapi.Stream, rehoused chan<- str
 		if news.Servers != nil && a.learn(*news.Servers) && len(rehoused) == 0 {
 			rehoused <- struct{}{}
 		}
-		a.config.Origin.Confirm()
 	}
 }
 
