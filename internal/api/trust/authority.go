@@ -14,7 +14,6 @@ import (
 	"slices"
 	"strconv"
 	"time"
-	"unicode"
 
 	"velmora.example/roadside.git/internal/base/durable"
 )
@@ -177,19 +176,6 @@ func (a *Authority) Issue(role Role, name string, hosts ...string) (*Credential,
 		credential.NodeHost = a.NodeHost()
 	}
 	return credential, err
-}
-
-// NodeHost is OriginHost as origin nodes spell it to each other: in one of two million patterns of
-// capitals, which takes the signing key to work out. It only picks the queue that a handshake waits in.
-func (a *Authority) NodeHost() string {
-	pattern := a.Sign(DomainNodeHost, nil).Signature
-	host := []rune(OriginHost)
-	for i, letter := range host {
-		if i == 0 || pattern[i]%2 == 1 { // The first keeps it apart from clients' spelling.
-			host[i] = unicode.ToUpper(letter)
-		}
-	}
-	return string(host)
 }
 
 func (a *Authority) issue(role Role, name string, key *ecdsa.PublicKey, hosts []string) (*x509.Certificate, error) {

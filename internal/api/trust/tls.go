@@ -1,7 +1,6 @@
 package trust
 
 import (
-	"cmp"
 	"crypto/tls"
 	"crypto/x509"
 	"slices"
@@ -96,7 +95,7 @@ func (b *Bundle) APTLS(name string) *tls.Config {
 // OriginTLS implements Dialer.
 func (c *Credential) OriginTLS() *tls.Config {
 	config := c.AsBundle().OriginTLS()
-	config.ServerName = cmp.Or(c.NodeHost, OriginHost)
+	config.ServerName = c.originHost()
 	return config
 }
 

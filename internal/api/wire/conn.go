@@ -21,6 +21,8 @@ type seatedListener struct {
 	stall time.Duration
 	// full is Limits.Full.
 	full func()
+	// hadTurn is a lobby's, or nil.
+	hadTurn func() bool
 }
 
 func (l seatedListener) Accept() (net.Conn, error) {
@@ -29,7 +31,7 @@ func (l seatedListener) Accept() (net.Conn, error) {
 		if err != nil {
 			return nil, err
 		}
-		c := &conn{Conn: accepted, room: l.room, idleSince: time.Now()}
+		c := &conn{Conn: accepted, room: l.room, idleSince: time.Now(), hadTurn: l.hadTurn != nil && l.hadTurn()}
 		c.seat = seat{host: HostOf(accepted.RemoteAddr().String()), conn: c, waited: c.idle}
 		if l.room.take(&c.seat, 1) {
 			GiveUpAfter(accepted, l.stall)
@@ -47,13 +49,17 @@ type conn struct {
 	net.Conn
 	room *room
 	seat seat
+	// hadTurn is set if a lobby has given its handshake one.
+	hadTurn bool
+	// beforeReply, if set, waits for a turn once the caller's reply to the server's hello has come.
+	beforeReply func() bool
 	// turn is the gate that its handshake has entered, until it leaves.
 	turn atomic.Pointer[Gate]
 	// noAP is set once a request has shown that the caller is no access point.
 	noAP atomic.Bool
 	// listening is when the server first waited for a byte, and answered when it first wrote one.
 	listening, answered atomic.Pointer[time.Time]
-	// greeted is set once its whole hello waits at a gate, and asked once a request has.
+	// greeted is set once its whole hello waits for a turn, and asked once a request has.
 	greeted, asked atomic.Bool
 	// lingers is nil unless a request has called Linger. hungUp is set once the client has closed its end.
 	lingers        atomic.Pointer[lifetime]
@@ -98,7 +104,7 @@ func (c *conn) idle() time.Duration {
 	return time.Since(c.idleSince)
 }
 
-// gateHandshakes gives a copy of a ServerTLS config, whose handshakes pass the gate that Handshakes picks.
+// gateHandshakes gives a copy of a ServerTLS config, whose handshakes wait for a turn.
 func (l Limits) gateHandshakes(config *tls.Config) *tls.Config {
 	renewed := config.GetConfigForClient
 	config = config.Clone()
@@ -109,16 +115,42 @@ func (l Limits) gateHandshakes(config *tls.Config) *tls.Config {
 		if isHeavy && !c.room.take(&c.seat, 2) {
 			return nil, ErrOverloaded
 		}
-		gate := l.Handshakes(hello)
-		err := gate.Queue(hello.Context())
+		err := l.awaitHandshakeTurn(c, hello)
 		if err != nil {
-			l.turnAway(c)
 			return nil, err
 		}
-		c.turn.Store(gate)
 		return renewed(hello)
 	}
 	return config
+}
+
+func (l Limits) awaitHandshakeTurn(c *conn, hello *tls.ClientHelloInfo) error {
+	if l.Handshakes != nil {
+		err := l.Handshakes.Queue(hello.Context())
+		if err != nil {
+			l.turnAway(c)
+			return err
+		}
+		c.turn.Store(l.Handshakes)
+		return nil
+	}
+	claimed := handshakeRank(l.Claim([]byte(hello.ServerName)))
+	if !c.hadTurn && !l.awaitTurn(c, claimed, "handshake") {
+		return ErrOverloaded
+	}
+	// Callers' replies may come in a bunch, and checking their certificates is the dearer half.
+	c.beforeReply = func() bool { return l.awaitTurn(c, claimed.next(), "handshake") }
+	return nil
+}
+
+// awaitTurn reports whether some work of a connection has got one.
+func (l Limits) awaitTurn(c *conn, r rank, what string) bool {
+	if l.turnstile.wait(r) {
+		return true
+	}
+	l.shed(what)
+	l.turnAway(c)
+	return false
 }
 
 func (c *conn) endTurn() {
@@ -147,7 +179,12 @@ func (c *conn) Read(p []byte) (int, error) {
 	}
 	n, err := c.Conn.Read(p)
 	c.noteFailure(err)
-	if !c.chargeHeader(n) {
+	hasTurn := true
+	if await := c.beforeReply; await != nil && n > 0 {
+		c.beforeReply = nil
+		hasTurn = await()
+	}
+	if !hasTurn || !c.chargeHeader(n) {
 		return 0, errors.Join(ErrOverloaded, c.Close())
 	}
 	return n, err

@@ -18,7 +18,7 @@ func (l Limits) seatRequests(room *room, next http.Handler) http.Handler {
 	least := l.Memory / int64(l.Requests)
 	return Handler(func(w http.ResponseWriter, r *http.Request) error {
 		c := r.Context().Value(connKey{}).(*conn) //nolint:forcetypeassert // The listener makes no other.
-		c.asked.Store(true)
+		isFirst := !c.asked.Swap(true)
 		c.count(1)
 		defer c.count(-1)
 		defer c.releaseHeader()
@@ -34,6 +34,10 @@ func (l Limits) seatRequests(room *room, next http.Handler) http.Handler {
 		defer e.end(r, l.Stall)
 		switch {
 		case room.take(&e.seat, least):
+			waits := l.turnstile != nil && !caller.Role.IsStaff() // Staff are few.
+			if waits && !l.awaitTurn(c, requestRank(caller.Role, isFirst), "request") {
+				return ErrOverloaded
+			}
 			next.ServeHTTP(e, e.watch(r))
 			e.finish()
 			return nil

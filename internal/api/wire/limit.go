@@ -72,9 +72,13 @@ func Client(r *http.Request) string {
 
 // HostOf gives an address's host. For IPv6 that is its network, since one machine may have all of that.
 func HostOf(address string) string {
-	const networkBits = 64
 	parsed, _ := netip.ParseAddrPort(address) // Those without an IP address count as one host.
-	host := parsed.Addr().Unmap()
+	return hostOf(parsed.Addr())
+}
+
+func hostOf(address netip.Addr) string {
+	const networkBits = 64
+	host := address.Unmap()
 	if host.Is6() && !host.IsLinkLocalUnicast() {
 		return netip.PrefixFrom(host, networkBits).Masked().String()
 	}

@@ -1,11 +1,11 @@
 package wire
 
 import (
-	"crypto/tls"
 	"syscall"
 	"time"
 
 	"velmora.example/roadside.git/internal/api/link"
+	"velmora.example/roadside.git/internal/api/trust"
 )
 
 // Limits bound what clients can take of a server, whatever their credentials. Only origin nodes'
@@ -22,20 +22,26 @@ type Limits struct {
 	// Stall is how long a client may take to send, or to read, the next stepBytes.
 	Stall time.Duration
 
-	// Handshakes, if set, picks the gate that a TLS handshake passes. A turn lasts from the client's
+	// Claim, if set, has handshakes and requests wait for the processor by their callers' roles. It gives the one that
+	// a TLS hello claims.
+	Claim func(hello []byte) trust.Role
+	// Handshakes, if set in place of Claim, is the gate that a TLS handshake passes. A turn lasts from the client's
 	// whole hello to the server's answer, so a slow client holds none.
-	Handshakes func(*tls.ClientHelloInfo) *Gate
+	Handshakes *Gate
 	// Alive, if set, has a server with TLS speak multiplex.Protocol too. It is multiplex.Server.Alive.
 	// With Handshakes, a connection of another protocol then counts as two, for its memory.
 	Alive func()
 	// Shed, if set, hears of each "connection" or "request" that is ended or refused for lack of
-	// room, and of each request that has "stalled".
+	// room, of each "handshake" or "request" that gets no turn, and of each request that has "stalled".
 	Shed func(what string)
 	// TurnedAway, if set, hears the host of each caller that loses a handshake, a connection or a request
 	// for lack of room or time, unless one of its requests has shown that it is no access point.
 	TurnedAway func(host string)
 	// Full, if set, hears when a host that has no connection is refused one. Any other host would have been too.
 	Full func()
+
+	// turnstile goes with Claim. Serve starts one, unless a test has its own.
+	turnstile *turnstile
 }
 
 const (

@@ -315,8 +315,7 @@ func TestOnlyACallerThatMayBeAnAccessPointIsNamedWhenTurnedAway(t *testing.T) {
 }
 
 func TestACallerThatDawdlesBeforeItsRequestIsNotNamedWhenItLosesItsPlace(t *testing.T) {
-	const handshakeRecord = 22
-	oneByte := func(c client) { _, _ = c.NetConn().Write([]byte{handshakeRecord}) }
+	oneByte := func(c client) { _, _ = c.NetConn().Write([]byte{22}) } // It begins a hello.
 	handshake := func(c client) { _ = c.Handshake() }
 	for name, c := range map[string]struct {
 		say   func(client)
@@ -407,4 +406,39 @@ func TestAnIdleConnectionIsClosed(t *testing.T) {
 		time.Sleep(2 * longestSweep)
 		require.True(t, c.dropped.Load())
 	})
+}
+
+func TestEachStepOfACallerWaitsForATurnOfItsRank(t *testing.T) {
+	for role, want := range map[trust.Role][]rank{
+		trust.RoleTablet:   {tabletHandshake, tabletRequest, tabletRequest, tabletRequest},
+		trust.RoleAP:       {siteHandshake, siteLetIn, siteLetIn, siteRequest},
+		trust.RoleOperator: {staffHandshake, staffHandshake},
+	} {
+		limits, turns := testLimits, newTurnstile()
+		limits.Claim, limits.turnstile = func([]byte) trust.Role { return role }, turns
+		withRig(t, limits, func(r *rig) {
+			credential, err := r.authority.Issue(role, "caller")
+			require.NoError(t, err)
+			r.config = credential.APTLS("")
+			caller, isServed := r.dial("192.0.2.1", "http/1.1"), new(atomic.Bool)
+			go func() {
+				answers := bufio.NewReader(caller)
+				_ = caller.Handshake() // A failure shows in the first answer.
+				for range 2 {
+					go fmt.Fprint(caller, "GET / HTTP/1.1\r\nHost: origin\r\n\r\n")
+					answer, err := http.ReadResponse(answers, nil)
+					if err != nil || answer.Body.Close() != nil {
+						return
+					}
+				}
+				isServed.Store(true)
+			}()
+			var waited []rank
+			for synctest.Wait(); !isServed.Load(); synctest.Wait() {
+				waited = append(waited, rank(slices.IndexFunc(turns.queues[:], func(queue []place) bool { return len(queue) > 0 })))
+				turns.beginRound(1)[0].admit()
+			}
+			require.Equal(t, want, waited, role)
+		})
+	}
 }

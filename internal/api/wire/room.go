@@ -106,6 +106,12 @@ func (r *room) hasSeatOf(host string) bool {
 	return r.byHost[host] > 0
 }
 
+func (r *room) spare() int64 {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.capacity - r.used
+}
+
 func (r *room) sizeOf(s *seat) int64 {
 	r.mu.Lock()
 	defer r.mu.Unlock()

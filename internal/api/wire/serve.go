@@ -49,11 +49,21 @@ func Serve(ctx context.Context, listener net.Listener, config *tls.Config, handl
 func (l Limits) Serve(ctx context.Context, listener net.Listener, config *tls.Config, handler http.Handler) error {
 	connections := newRoom(int64(l.Connections), l.shedding("connection"))
 	requests := newRoom(l.Memory, l.shedding("request"))
+	var hadTurn func() bool
+	if l.Claim != nil && l.turnstile == nil {
+		l.turnstile = newTurnstile()
+		stop, err := l.turnstile.start() //nolint:contextcheck // It outlasts the requests that end after ctx.
+		if err != nil {
+			return errors.Join(err, listener.Close())
+		}
+		defer stop()
+		listener, hadTurn = l.newLobby(listener, connections)
+	}
 	if l.Lanes != nil && config != nil {
 		listener = link.Listen(listener, *l.Lanes)
 	}
-	listener = seatedListener{Listener: listener, room: connections, stall: l.Stall, full: l.Full}
-	if l.Handshakes != nil {
+	listener = seatedListener{Listener: listener, room: connections, stall: l.Stall, full: l.Full, hadTurn: hadTurn}
+	if l.Claim != nil || l.Handshakes != nil {
 		config = l.gateHandshakes(config)
 	}
 	// There is no IdleTimeout, since sweep closes idle connections. With one, net/http keeps each HTTP/2

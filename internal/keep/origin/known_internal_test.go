@@ -1,7 +1,6 @@
 package origin
 
 import (
-	"crypto/tls"
 	"testing"
 	"time"
 
@@ -9,7 +8,6 @@ import (
 
 	"velmora.example/roadside.git/internal/api/originapi"
 	"velmora.example/roadside.git/internal/api/trust"
-	"velmora.example/roadside.git/internal/api/wire"
 	"velmora.example/roadside.git/internal/base/known"
 	"velmora.example/roadside.git/internal/keep/origin/peer"
 )
@@ -25,20 +23,4 @@ func TestKnownIssueAPassEndsEarlyInATieOfClocks(t *testing.T) {
 	n := &passChecker{list: noList(), config: &Config{Authority: authority}, clock: clock}
 	_, isGood := n.passOf(reader{Grounds: originapi.Grounds{Pass: pass}})
 	known.Bug(t, isGood, "a pass of a minute ago counts for nothing, beside one clock that is two days ahead")
-}
-
-// Another node's handshake has a gate of its own. A site's could bring the look-ups of hundreds of tablets on one connection.
-func TestKnownIssueACrowdOfTabletsShutsOutASitesHandshake(t *testing.T) {
-	t.Parallel()
-	authority, err := trust.NewAuthority()
-	require.NoError(t, err)
-	site, err := authority.Issue(trust.RoleAP, "quay")
-	require.NoError(t, err)
-	gates := newGates(&Config{Authority: authority}, func(string) {})
-	gateOf := func(who trust.Dialer) *wire.Gate {
-		return gates.forHandshake(&tls.ClientHelloInfo{ServerName: who.OriginTLS().ServerName})
-	}
-	defer crowd(t, gateOf(authority.Bundle))()
-	err = gateOf(site).Queue(t.Context())
-	known.Bug(t, err == nil, "while tablets have every turn, an access point's handshake ends with: %v", err)
 }

@@ -2,18 +2,15 @@ package origin
 
 import (
 	"context"
-	"crypto/tls"
 	"runtime"
 	"slices"
 	"sync"
-	"time"
 
 	"velmora.example/roadside.git/internal/api/wire"
 )
 
 const (
-	// gateWait ends a little before a client goes on to the next node.
-	gateWait = 1500 * time.Millisecond
+	gateWait = wire.TurnWait
 	// A read also waits for the disk, and far longer for a bucket.
 	diskReadsPerCore, bucketReadsPerCore = 4, 32
 	// mostLookups bounds the reads that tablets and strangers have under way in etcd.
@@ -26,13 +23,10 @@ const (
 
 // gates bound the work that anyone can cause, so that etcd and the leader keep their share of the node.
 type gates struct {
-	handshakes, reads, lookups, renewals *wire.Gate
+	reads, lookups, renewals *wire.Gate
 	// lists is for signing and checking parts of the list of what is withheld, of which a caller can ask for a megabyte.
-	lists *wire.Gate
-	// nodeHandshakes lets a node that returns reach the others ahead of its own former clients.
-	nodeHandshakes *wire.Gate
-	nodeHost       string
-	detours        *detours
+	lists   *wire.Gate
+	detours *detours
 }
 
 func newGates(c *Config, shed func(work string)) gates {
@@ -44,7 +38,6 @@ func newGates(c *Config, shed func(work string)) gates {
 		readsPerCore = bucketReadsPerCore
 	}
 	return gates{
-		handshakes: gate("handshake", cores), nodeHandshakes: gate("handshake", 2), nodeHost: c.Authority.NodeHost(),
 		reads: gate("read", cores*readsPerCore), lookups: gate("lookup", mostLookups), renewals: gate("renewal", mostRenewals),
 		lists: gate("list", max(cores/2, 1)), detours: newDetours(cores * readsPerCore),
 	}
@@ -54,7 +47,7 @@ func newGates(c *Config, shed func(work string)) gates {
 func (n *Node) limits() wire.Limits {
 	limits := wire.ServerLimits()
 	limits.Memory = n.config.RequestMemory
-	limits.Handshakes = n.gates.forHandshake
+	limits.Claim = n.credential.Claim
 	limits.Shed = n.shed
 	limits.TurnedAway = n.turnedAway.add
 	limits.Full = func() { n.turnedAway.add(AnyHost) }
@@ -101,11 +94,4 @@ func (g *gates) askEtcd(ctx context.Context, call func(context.Context) error) e
 	}
 	defer g.lookups.Leave()
 	return call(ctx)
-}
-
-func (g *gates) forHandshake(hello *tls.ClientHelloInfo) *wire.Gate {
-	if hello.ServerName == g.nodeHost {
-		return g.nodeHandshakes
-	}
-	return g.handshakes
 }

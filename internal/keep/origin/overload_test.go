@@ -66,26 +66,23 @@ func TestAnOverloadedNodeShedsClientsAndStillHearsNodes(t *testing.T) {
 		return conn.Close()
 	}
 	for work, c := range map[string]struct {
-		gate       *wire.Gate
-		status     int
-		ask        func() error
-		turnedAway []string
+		gate *wire.Gate
+		ask  func() error
 	}{
-		"handshake": {n.gates.handshakes, 0, func() error { return shake(authority.Bundle) }, []string{"127.0.0.1"}},
-		"read": {n.gates.reads, http.StatusServiceUnavailable, func() error {
+		"read": {n.gates.reads, func() error {
 			_, err := operator.Chunk(ctx, title.Chunk{Hash: object.Hash, Size: int32(len(object.Data))})
 			return err
-		}, nil},
-		"lookup": {n.gates.lookups, http.StatusServiceUnavailable, func() error {
+		}},
+		"lookup": {n.gates.lookups, func() error {
 			_, err := tablet.Lookup(ctx, "film", originapi.NewNonce())
 			return err
-		}, nil},
+		}},
 	} {
 		disperse := crowd(t, c.gate)
 		err := c.ask()
-		require.Equal(t, c.turnedAway, n.TurnedAway(), "only a lost connection can silence an access point")
+		require.Empty(t, n.TurnedAway(), "only a lost connection can silence an access point")
 		require.Error(t, err, work)
-		require.Equal(t, c.status, wire.Status(err), work)
+		require.Equal(t, http.StatusServiceUnavailable, wire.Status(err), work)
 		require.NoError(t, shake(n.credential), work)
 		disperse()
 		// More than any gate holds, so that a turn which is not given back shows.

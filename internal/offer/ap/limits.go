@@ -1,7 +1,6 @@
 package ap
 
 import (
-	"crypto/tls"
 	"time"
 
 	"velmora.example/roadside.git/internal/api/wire"
@@ -26,7 +25,7 @@ const (
 func (d *Daemon) limits() wire.Limits {
 	return wire.Limits{
 		Connections: mostConnections, Requests: mostRequests, Memory: requestMemory, Window: requestWindow, Stall: wire.DefaultStall,
-		Handshakes: func(*tls.ClientHelloInfo) *wire.Gate { return d.handshakes },
+		Handshakes: d.handshakes,
 		Alive:      func() { d.index() },
 		Shed:       func(work string) { d.metrics.shed.WithLabelValues(work).Inc() },
 	}
