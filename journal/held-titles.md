@@ -30,7 +30,7 @@ A node of 4616f6b5 would delete on a hand-back, or at a routine purge. A staged 
 
 ## The model
 
-`TestHandBacksFollowTheModel` drives a real origin through 100 moves for each seed, and knows only what operators did. 120 seeds pass, and each run of the tests takes four. It found one fault of ours.
+`TestHandBacksFollowTheModel` drives a real origin through 100 moves for each seed, and knows only what operators did. 48 seeds pass as it stands, and each run of the tests takes four. It found one fault of ours.
 A node remembered each entry that it had merged, to pass over repeats. But entries leave the list, and a late site then owed one for ever. The memory now lasts only while the origin is closed.
 
 With a routine purge that takes held films, all four seeds fail. With a let-back that outranks a late word, none does, and only `TestALateWordHoldsWhatWasMadeOfTheFilmMeanwhile` shows it.
