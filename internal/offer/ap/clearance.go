@@ -2,12 +2,14 @@ package ap
 
 import (
 	"net/http"
+	"slices"
 	"sync"
 	"time"
 
 	"velmora.example/roadside.git/internal/api/originapi"
 	"velmora.example/roadside.git/internal/media/chunk"
 	"velmora.example/roadside.git/internal/media/title"
+	"velmora.example/roadside.git/internal/model/bidding"
 	"velmora.example/roadside.git/internal/model/withheld"
 )
 
@@ -15,8 +17,9 @@ const (
 	// clearanceLife is how long a connection goes before its pass is checked, or the origin asked, again. A hello
 	// does that in the second half, so a tablet's requests never wait for it.
 	clearanceLife = 10 * time.Minute
-	// mostCleared bounds a connection's tracks. It is room for four titles of the largest kind.
-	mostCleared = 4 * title.MaxTracks
+	// A vehicle has one connection for all its seats. It is cleared for mostVersions, which is a few for each seat, with
+	// mostCleared tracks in all, which is one title of the largest kind for each. That takes about 120 kB.
+	mostVersions, mostCleared = 4 * bidding.MostSeats, bidding.MostSeats * title.MaxTracks
 )
 
 // A permit lets a connection have one version for a time. Only embargo.timeLeft says whether it still holds.
@@ -36,9 +39,9 @@ func newPermit(pass originapi.Lookup, first chunk.TrackID) permit {
 type clearance struct {
 	mu sync.Mutex
 	// permits each rest on a pass.
-	permits map[chunk.TrackID]permit
+	permits byVersion[permit]
 	// foundOpen has when the origin said yes, unless a later question has failed. It will do for an offer, and for no byte.
-	foundOpen map[chunk.TrackID]time.Time
+	foundOpen byVersion[time.Time]
 	// asking has the questions that the origin has yet to answer, the oldest first.
 	asking map[chunk.TrackID][]*inquiry
 	// trackless is the last pass that names no tracks, so that only the origin can judge it.
@@ -50,10 +53,7 @@ type clearance struct {
 }
 
 func newClearance() *clearance {
-	return &clearance{
-		permits: map[chunk.TrackID]permit{}, foundOpen: map[chunk.TrackID]time.Time{},
-		asking: map[chunk.TrackID][]*inquiry{},
-	}
+	return &clearance{asking: map[chunk.TrackID][]*inquiry{}}
 }
 
 func (cs *contacts) clearance(r *http.Request) *clearance {
@@ -67,30 +67,20 @@ func (cs *contacts) clearance(r *http.Request) *clearance {
 func (c *clearance) permit(id chunk.TrackID) permit {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return c.permits[id]
+	return c.permits.get(id)
 }
 
 // add takes all the tracks of one version.
 func (c *clearance) add(tracks []chunk.TrackID, p permit) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	setAll(c.permits, tracks, p)
-}
-
-// setAll keeps a map within mostCleared.
-func setAll[V any](byTrack map[chunk.TrackID]V, tracks []chunk.TrackID, value V) {
-	if len(byTrack)+len(tracks) > mostCleared {
-		clear(byTrack)
-	}
-	for _, id := range tracks {
-		byTrack[id] = value
-	}
+	c.permits.set(tracks, p)
 }
 
 func (c *clearance) noteYes(tracks []chunk.TrackID) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	setAll(c.foundOpen, tracks, time.Now())
+	c.foundOpen.set(tracks, time.Now())
 }
 
 func (c *clearance) showTrackless(pass originapi.Pass) {
@@ -102,5 +92,50 @@ func (c *clearance) showTrackless(pass originapi.Pass) {
 func (c *clearance) wasOpenLately(id chunk.TrackID) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return time.Since(c.foundOpen[id]) < clearanceLife/2
+	return time.Since(c.foundOpen.get(id)) < clearanceLife/2
+}
+
+// byVersion has one value for all the tracks of each version. Beyond its bounds, the one that has gone unused for longest goes.
+type byVersion[V any] struct {
+	entries []versionEntry[V] // least recently used first
+	tracks  int
+}
+
+type versionEntry[V any] struct {
+	tracks []chunk.TrackID
+	value  V
+}
+
+// take removes the version that has a track, and gives it.
+func (m *byVersion[V]) take(id chunk.TrackID) (taken versionEntry[V]) {
+	for at, entry := range slices.Backward(m.entries) {
+		if slices.Contains(entry.tracks, id) {
+			m.entries, m.tracks = slices.Delete(m.entries, at, at+1), m.tracks-len(entry.tracks)
+			return entry
+		}
+	}
+	return taken
+}
+
+// get gives the zero value for an unknown track.
+func (m *byVersion[V]) get(id chunk.TrackID) V {
+	entry := m.take(id)
+	m.add(entry)
+	return entry.value
+}
+
+// set takes at least one track.
+func (m *byVersion[V]) set(tracks []chunk.TrackID, value V) {
+	m.take(tracks[0])
+	m.add(versionEntry[V]{tracks, value})
+	for len(m.entries) > mostVersions || m.tracks > mostCleared {
+		m.tracks -= len(m.entries[0].tracks)
+		m.entries = slices.Delete(m.entries, 0, 1)
+	}
+}
+
+func (m *byVersion[V]) add(entry versionEntry[V]) {
+	if len(entry.tracks) > 0 {
+		m.entries, m.tracks = append(m.entries, entry), m.tracks+len(entry.tracks)
+	}
 }

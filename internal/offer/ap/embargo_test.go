@@ -150,3 +150,40 @@ func TestWhileTheOriginIsSilentAPassWaitsForNothingAndNoPassUnderASecond(t *test
 		require.Less(t, time.Since(began), time.Second)
 	})
 }
+
+func TestAConnectionKeepsABusloadsPassesAndGivesUpTheLeastUsed(t *testing.T) {
+	for name, c := range map[string]struct{ tracks, kept int }{
+		"films of 30 tracks": {30, mostVersions},
+		"the largest kind":   {title.MaxTracks, bidding.MostSeats},
+	} {
+		t.Run(name, func(t *testing.T) {
+			inVirtualTime(t, func(t *testing.T, o *testOrigin) {
+				s, idle, playing := o.site(0), o.publish("a", 1, 2, 1000), o.publish("b", 1, 2, 1000)
+				o.place(0, 1, o.part(duty.Origin, idle, playing))
+				o.refusal.Store(http.StatusServiceUnavailable)
+				v, next := s.visit(1, nil), chunk.TrackID(1<<40)
+				show := func(f film) {
+					tracks := []chunk.TrackID{f.id}
+					for ; len(tracks) < c.tracks; next++ {
+						tracks = append(tracks, next)
+					}
+					v.lookWith(f, o.pass(time.Now(), tracks...))
+					time.Sleep(10 * time.Millisecond)
+				}
+				showAnother := func() {
+					next++
+					show(film{id: next - 1})
+				}
+				show(playing)
+				show(idle)
+				for range c.kept - 2 {
+					showAnother()
+				}
+				v.mustGet(playing, 0)
+				showAnother()
+				v.mustGet(playing, 1)
+				v.mustBeRefused(idle)
+			})
+		})
+	}
+}

@@ -71,7 +71,7 @@ func (c *clearance) endInquiry(id chunk.TrackID, q *inquiry) {
 		delete(c.asking, id)
 	}
 	if q.err != nil {
-		delete(c.foundOpen, id)
+		c.foundOpen.take(id)
 	}
 }
 

@@ -25,8 +25,8 @@ import (
 // has signed that, so no tablet's or neighbour's word counts.
 
 const (
-	// signedTracks is how many tracks are remembered to be in a signed manifest among the blobs.
-	signedTracks = 2048
+	// signedTracks is how many tracks are remembered to be in a signed manifest among the blobs: those of a few full buses.
+	signedTracks = 8192
 	// manifestsAtOnce bounds the memory of those that are being decoded. A client that is still sending holds no such place.
 	manifestsAtOnce = 2
 )
