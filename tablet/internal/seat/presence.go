@@ -28,6 +28,9 @@ const (
 	LeftAfter = 2 * time.Hour
 	// A seat keeps its turn to play for as long as it has played, within these bounds, after its player's last request.
 	leastTurn, mostTurn = 10 * time.Second, 2 * time.Minute
+	// A film has most likely been closed after a silence of closedAfter, which is longer than a chunk. One player that
+	// goes from film to film, with at least leastGlance for each, has up to onePlayers turns before that shows.
+	closedAfter, leastGlance, onePlayers = 15 * time.Second, time.Second, 4
 	// mostAddresses covers a phone's IPv4 and IPv6 addresses, and a change of either.
 	mostAddresses = 4
 )
@@ -43,7 +46,7 @@ type presence struct {
 	host      string
 	// turnBegan is zero for a seat that has not played, or has had to give way.
 	taken, seen, turnBegan, played time.Time
-	// hasWatched is set by a turn of watchedAfter, and cleared when the seat has to give way.
+	// hasWatched is set by a turn of watchedAfter, and cleared when the seat has to give way while it plays.
 	hasWatched bool
 }
 
@@ -102,5 +105,16 @@ func (c crowd) turnFor(now time.Time, asker *Seat) (stops *Seat, may bool) {
 	if counts[last.host] <= counts[asker.host]+1 {
 		return nil, false
 	}
-	return last, true
+	return playing.where(func(s *Seat) bool { return s.host == last.host }).givesWay(now, last), true
+}
+
+// givesWay picks among the turns of one address. A player that keeps no cookies takes a seat for each film, and the turn
+// of one that it has closed lasts a while. Any other is in use, and then the last to begin goes, which may be a flood's.
+func (c crowd) givesWay(now time.Time, last *Seat) *Seat {
+	quietest := slices.MinFunc(c, func(a, b *Seat) int { return a.played.Compare(b.played) })
+	isFollowed := !quietest.played.After(last.turnBegan) && last.turnBegan.Sub(quietest.turnBegan) >= leastGlance
+	if now.Sub(quietest.played) >= closedAfter || isFollowed && len(c) <= onePlayers {
+		return quietest
+	}
+	return last
 }

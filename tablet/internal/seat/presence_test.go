@@ -139,3 +139,43 @@ func TestWhoeverHasPausedGetsASpareTurnAndStopsNobody(t *testing.T) {
 		require.ErrorIs(t, b.Play(paused[spareTurns]), ErrFull)
 	})
 }
+
+func TestANewcomerTakesTheTurnOfAFilmThatWasClosed(t *testing.T) {
+	for name, c := range map[string]struct {
+		films       int
+		each, since time.Duration
+	}{
+		"just now":           {2, 24 * time.Second, 0},
+		"a while ago":        {2, 24 * time.Second, 20 * time.Second},
+		"after some glances": {onePlayers, 4 * time.Second, 0},
+		"after many films":   {onePlayers + 2, 4 * time.Second, 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			onBus(t, func(b *bus) {
+				var others []*Seat
+				watch := func(s *Seat, lasts time.Duration) {
+					for end := time.Now().Add(lasts); ; time.Sleep(4 * time.Second) {
+						for _, s := range append(others, s) {
+							require.NoError(t, b.Play(s))
+						}
+						if !time.Now().Before(end) {
+							return
+						}
+					}
+				}
+				watch(b.board("10.0.1.1"), time.Minute)
+				for range c.films - 2 {
+					watch(b.board("10.0.1.1"), c.each)
+				}
+				last := b.board("10.0.1.1")
+				watch(last, c.since)
+				for _, playing := b.Count(); playing < MostPlaying; _, playing = b.Count() {
+					others = append(others, b.board(fmt.Sprint("10.0.0.", playing)))
+					watch(last, 0)
+				}
+				require.NoError(t, b.Play(b.board("10.0.2.1")))
+				watch(last, time.Minute)
+			})
+		})
+	}
+}

@@ -191,7 +191,8 @@ func (all *Seats) giveTurn(s *Seat) (lasts time.Duration, err error) {
 		return 0, ErrFull
 	}
 	if stops != nil {
-		stops.turnBegan, stops.hasWatched = time.Time{}, false
+		// One that had only paused may come back to a spare turn.
+		stops.turnBegan, stops.hasWatched = time.Time{}, stops.hasWatched && now.Sub(stops.played) >= closedAfter
 	}
 	if !s.isPlaying(now) {
 		s.turnBegan = now
