@@ -90,8 +90,8 @@ func (s *loader) ended(g *get, err error) {
 		return
 	} else if refused && g.received.Load() == 0 {
 		s.fetch.Answered(eng.now(), g.ID, verdict)
-		if verdict == bidding.NoBackhaul && g.radio != nil { // The origin may have gone since the last look.
-			g.radio.sendManifest(s.view.edition)
+		if g.radio != nil {
+			g.radio.refusedFor(s.view.edition, verdict, g.sent.Add(seconds(float64(g.Request.Within))))
 		}
 	} else {
 		if g.Cellular {

@@ -9,16 +9,14 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"velmora.example/roadside.git/internal/api/apapi"
-	"velmora.example/roadside.git/internal/api/wire"
 	"velmora.example/roadside.git/internal/model/bidding"
 	"velmora.example/roadside.git/internal/model/history"
 	"velmora.example/roadside.git/internal/model/placement"
-	"velmora.example/roadside.git/tablet/internal/edition"
 	"velmora.example/roadside.git/tablet/internal/link"
 	"velmora.example/roadside.git/tablet/internal/withholding"
 )
 
-// A radio is one contact: a connection to one access point. Its methods but awaitManifest need the engine's lock.
+// A radio is one contact: a connection to one access point. Its methods need the engine's lock, unless they say otherwise.
 type radio struct {
 	engine *engine
 	*link.Site
@@ -29,9 +27,8 @@ type radio struct {
 	// isKnown is set once a welcome has said whose access point it is. It needs no lock.
 	isKnown atomic.Bool
 	// forwards bounds the guides and stagings under way. They wait on a backhaul, and would take all the calls that a connection has.
-	forwards *semaphore.Weighted
-	// manifests has the editions that have been sent, or are on their way. Each channel is closed at the end.
-	manifests map[*edition.Edition]chan struct{}
+	forwards  *semaphore.Weighted
+	manifests manifestLine
 }
 
 func (r *radio) enter(route []int32) {
@@ -228,51 +225,4 @@ func (s *loader) stage(staging bidding.Staging) {
 			s.step()
 		}
 	})
-}
-
-// sendManifest lets an access point that has lost the origin relay a title from its neighbours. It sends an edition once
-// in a contact, unless the access point had no room for it. The caller holds the lock.
-func (r *radio) sendManifest(e *edition.Edition) (ended <-chan struct{}) {
-	eng := r.engine
-	if r.manifests[e] != nil {
-		return r.manifests[e]
-	}
-	if r.manifests == nil {
-		r.manifests = map[*edition.Edition]chan struct{}{}
-	}
-	done := make(chan struct{})
-	r.manifests[e] = done
-	eng.spawn(func() {
-		defer close(done)
-		lookup := e.Pass()
-		if lookup == nil || !e.IsWhole() {
-			return
-		}
-		err := r.Client.Manifest(r.Ctx, apapi.SignedManifest{Lookup: lookup, Manifest: e.Fullest().Encoded})
-		if err != nil {
-			slog.Debug("an access point did not take the manifest", "error", err)
-		}
-		if wire.Overloaded(err) {
-			eng.mu.Lock()
-			defer eng.mu.Unlock()
-			delete(r.manifests, e)
-		}
-	})
-	return done
-}
-
-// awaitManifest answers a welcome that asks for the manifest. A long one goes on after ctx has ended.
-func (r *radio) awaitManifest(ctx context.Context, e *edition.Edition) {
-	r.engine.mu.Lock()
-	select {
-	case <-r.manifests[e]: // The access point has lost it again.
-		delete(r.manifests, e)
-	default:
-	}
-	ended := r.sendManifest(e)
-	r.engine.mu.Unlock()
-	select {
-	case <-ended:
-	case <-ctx.Done():
-	}
 }
