@@ -166,13 +166,17 @@ func (c *Viewing) End(id string) {
 	c.noteEnded(id)
 }
 
-// Forget ends a passenger's view, which counts no more. The next save leaves it out.
-func (c *Viewing) Forget(id string) {
+// Forget ends a passenger's view. The next save leaves it out, and only what it gives, which may be nil, can count more of it.
+func (c *Viewing) Forget(id string) (left *Remainder) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	if passage := c.passages[id]; c.credits[passage] != nil {
+		left = &Remainder{meter: c, passage: passage, credit: c.credits[passage]}
+	}
 	delete(c.credits, c.passages[id])
 	delete(c.passages, id)
 	c.changed = true
+	return left
 }
 
 // endedPassage gives the passage of a view that has ended, or nil for one that may have been forgotten.

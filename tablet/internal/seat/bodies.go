@@ -9,6 +9,7 @@ import (
 	"slices"
 	"sync"
 
+	"velmora.example/roadside.git/internal/base/pause"
 	"velmora.example/roadside.git/internal/fetch"
 	"velmora.example/roadside.git/internal/media/container"
 	"velmora.example/roadside.git/internal/media/mix"
@@ -21,10 +22,12 @@ import (
 // need not show which. So a chunk's URL has one body: some filler, and then the chunk in one rung. Filler is added only
 // until the chunk is begun, and both are saved before a byte of them goes out. journal/one-body.md has the reasons.
 
-// bodies has what a view's URLs have been answered with. Its lock comes before the engine's.
+// bodies has what a view's URLs have been answered with. Its locks come before the engine's.
 type bodies struct {
-	mu    sync.Mutex
-	feeds []savedBodies
+	// saving is held for a save, and comes before mu. Picture and sound that wait for one share the next.
+	saving pause.Lock
+	mu     sync.Mutex
+	feeds  []savedBodies
 	// gap is the view's, as feeds has it.
 	gap *playback.Gap
 	// unsaved is set while the spool lacks some of that.
@@ -127,6 +130,8 @@ func (b *Body) Fillers() int {
 
 // HasFiller reports whether the body has so many fillers. It adds what is missing, if it still may.
 func (b *Body) HasFiller(count int) bool {
+	b.saving.Lock()
+	defer b.saving.Unlock()
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	s := b.of(b.feed)
@@ -139,10 +144,11 @@ func (b *Body) HasFiller(count int) bool {
 	}
 	s.Fillers[b.index] = count
 	b.unsaved = true
-	if b.flush() != nil {
+	if b.saveAs(b.feeds) != nil { // Nobody may see the count until it is saved.
 		s.Fillers[b.index] = had
 		return false
 	}
+	b.unsaved = false
 	return true
 }
 
@@ -173,24 +179,36 @@ func (b *Body) Begin(rung int, chunk []byte) (saved func() error, err error) {
 	if err != nil {
 		return nil, err
 	}
-	return task.InBackground(b.lockAndFlush), nil
+	return task.InBackground(b.flush), nil
 }
 
-func (b *bodies) lockAndFlush() error {
+// flush returns once the spool has all that was noted before the call. Other chunks are begun meanwhile.
+func (b *bodies) flush() error {
+	b.saving.Lock()
+	defer b.saving.Unlock()
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	return b.flush()
-}
-
-func (b *bodies) flush() error {
 	if !b.unsaved {
 		return nil
 	}
-	err := b.save(b.feeds)
+	feeds := slices.Clone(b.feeds)
+	for i := range feeds {
+		s := &feeds[i]
+		s.Begun, s.Fillers, s.Edges, s.Splices = slices.Clone(s.Begun), maps.Clone(s.Fillers), maps.Clone(s.Edges), maps.Clone(s.Splices)
+	}
+	b.unsaved = false
+	b.mu.Unlock()
+	err := b.saveAs(feeds)
+	b.mu.Lock()
+	b.unsaved = b.unsaved || err != nil
+	return err
+}
+
+func (b *bodies) saveAs(feeds []savedBodies) error {
+	err := b.save(feeds)
 	if err != nil {
 		return fmt.Errorf("the view can't be saved: %w: %w", spool.ErrUnavailable, err)
 	}
-	b.unsaved = false
 	return nil
 }
 
@@ -220,12 +238,23 @@ type savedGap struct {
 
 // SaveGap lets a gap, or its end, outlast a restart.
 func (v *View) SaveGap() {
+	if !v.noteGap() {
+		return
+	}
+	err := v.bodies.flush()
+	if err != nil {
+		slog.Warn("a restart would forget where a film has ended", "error", err)
+	}
+}
+
+// noteGap reports whether the spool may lack the view's gap, or its end.
+func (v *View) noteGap() (isUnsaved bool) {
 	b := v.bodies
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	g := v.Gap()
 	if g == b.gap {
-		return
+		return g != nil // Another request may still be saving it.
 	}
 	b.gap, b.unsaved = g, true
 	for i := range b.feeds {
@@ -234,10 +263,7 @@ func (v *View) SaveGap() {
 	if g != nil {
 		b.of(v.Feed(g.Tracks...)).Gap = &savedGap{g.Index, []byte(g.Cause.Error())}
 	}
-	err := b.flush()
-	if err != nil {
-		slog.Warn("a restart would forget where a film has ended", "error", err)
-	}
+	return true
 }
 
 // recallGap is for a view that has just been given its bodies.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"sync"
 
+	"velmora.example/roadside.git/internal/base/pause"
 	"velmora.example/roadside.git/internal/media/title"
 	"velmora.example/roadside.git/tablet/internal/edition"
 	"velmora.example/roadside.git/tablet/internal/playback"
@@ -19,8 +20,6 @@ const (
 type manifestFiles struct {
 	spool  *spool.Store
 	engine playback.Engine
-	// saving is held while one is saved.
-	saving sync.Mutex
 
 	// mu comes after the lock of a seat's views.
 	mu   sync.Mutex
@@ -32,15 +31,20 @@ type manifestFiles struct {
 type manifestUse struct {
 	holders int
 	bytes   int64
+	// saving is held while the file is saved. Those of a busload that boards are saved side by side.
+	saving pause.Lock
 }
 
-// save leaves a sound file as it is, unless that has only the outline of this manifest.
+// save leaves a sound file as it is, unless that has only the outline of this manifest. The caller holds the file.
 func (m *manifestFiles) save(name string, encoded []byte) error {
 	if m.spool.Folder() == "" {
 		return nil
 	}
-	m.saving.Lock()
-	defer m.saving.Unlock()
+	m.mu.Lock()
+	use := m.uses[name]
+	m.mu.Unlock()
+	use.saving.Lock()
+	defer use.saving.Unlock()
 	var saved []byte
 	isSound := m.spool.Load(name, &saved) == nil
 	completes := title.IsOutline(saved) && !title.IsOutline(encoded)

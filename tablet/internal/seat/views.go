@@ -70,6 +70,8 @@ type Views struct {
 
 	mu    sync.Mutex
 	views []*entry // least recently used first
+	// remainders are oldest first.
+	remainders []remainder
 	// used is when a view last began, or a request ended.
 	used time.Time
 	// hasLoaded is set from when a view comes into memory until loaded has been told.
@@ -102,6 +104,8 @@ type entry struct {
 	isUnread bool
 	// details are nil until its manifest has been read.
 	details *title.Details
+	// reported is the title, if its player reports and it has been in memory.
+	reported string
 	// reading is held while the view is read from the spool, and comes before the lock of the Views.
 	reading pause.Lock
 }
@@ -189,7 +193,10 @@ var ErrNoReports = errors.New("this view was not begun with ?reports=1")
 // TakeProgress takes a player's report, and returns once the time is in the spool.
 func (n *Views) TakeProgress(ctx context.Context, id string, p meter.Progress) error {
 	view, err := n.Use(ctx, id)
-	if errors.Is(err, ErrViewEnded) && p.Title != "" && viewID.MatchString(id) && n.credit == nil { // A passenger could name another's view.
+	if errors.Is(err, ErrViewEnded) && n.credit != nil {
+		return n.countRemainder(id, p)
+	}
+	if errors.Is(err, ErrViewEnded) && p.Title != "" && viewID.MatchString(id) {
 		err = n.cfg.Viewing.CountEnded(id, p)
 		if errors.Is(err, meter.ErrForgotten) {
 			return fmt.Errorf("%w: %w", ErrViewEnded, err)
@@ -232,6 +239,7 @@ func (n *Views) Add(view *View) (string, error) {
 		return "", cmp.Or(err, ErrLeft)
 	}
 	view.Watch().Bind(named.id, n.credit)
+	named.reported = reportedBy(view)
 	n.bindBodies(named, saved)
 	n.noteAddress(named)
 	n.manifests.hold(named.manifest, int64(len(encoded)))
@@ -421,7 +429,7 @@ func (n *Views) end(at int) {
 	if n.credit == nil {
 		n.cfg.Viewing.End(old.id)
 	} else {
-		n.cfg.Viewing.Forget(old.id)
+		n.forgetPassage(old)
 	}
 	if old.view != nil {
 		old.view.Close()

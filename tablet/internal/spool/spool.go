@@ -31,7 +31,9 @@ const (
 	mostSavedBytes = 256 << 20
 	// fileWriteWait covers a file's two syncs.
 	fileWriteWait, fileReadWait = 10 * time.Second, 5 * time.Second
-	mostFileCalls               = 16
+	// mostFileCalls lets each seat of a full bus save its view and its bookmarks at once, beside the tablet's own files.
+	// A disk takes overlapping syncs in about the time of one.
+	mostFileCalls = 128
 )
 
 // A Store is the folder of small files that a tablet keeps across restarts. Without a folder it saves nothing.
