@@ -3,10 +3,12 @@ package tablet
 import (
 	"bufio"
 	"context"
+	"crypto/tls"
 	"fmt"
 	"io"
 	"net"
 	"net/http"
+	"path"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -15,6 +17,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"velmora.example/roadside.git/internal/api/trust"
+	"velmora.example/roadside.git/internal/api/wire"
+	"velmora.example/roadside.git/internal/play/portkeep"
 	"velmora.example/roadside.git/tablet/internal/link"
 )
 
@@ -104,6 +109,52 @@ func TestACutBodyThatCouldPassForWholeEndsInAReset(t *testing.T) {
 			}
 			_, err = io.ReadAll(raw)
 			require.ErrorIs(t, err, syscall.ECONNRESET)
+		})
+	}
+}
+
+func TestFFmpegIsKeptWaitingUnderTLSTooAndACutIsAReset(t *testing.T) {
+	for name, comes := range map[string]bool{"the chunk comes": true, "it is refused": false} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t)
+			film, site := w.film(2, 4), w.ap(&fakeAP{})
+			r := w.rider().goTo(site)
+			r.server.ChunkTimeout = 100 * time.Millisecond
+			port, err := portkeep.Listen(w.Context(), "127.0.0.1:0")
+			require.NoError(t, err)
+			t.Cleanup(port.Leave)
+			config := w.credential(trust.RoleAP)
+			w.background(func(ctx context.Context) error {
+				return wire.PassengerLimits().Serve(ctx, port, config, r.PassengerHandler())
+			})
+			p := (&box{rider: r, handler: r.Handler()}).phone("127.0.0.1")
+			p.prefix = screensSeat
+			view := path.Dir(p.begin("film", ""))
+			r.goTo(nil)
+
+			conn, err := tls.Dial("tcp", port.Addr().String(), &tls.Config{InsecureSkipVerify: true}) //nolint:gosec // It is the test's own.
+			require.NoError(t, err)
+			defer conn.Close()
+			require.NoError(t, conn.SetDeadline(time.Now().Add(longEnough/2)))
+			_, err = fmt.Fprintf(conn, "GET %s%s/chunks.ts HTTP/1.1\r\nHost: 127.0.0.1\r\nIcy-MetaData: 1\r\nRange: bytes=0-%d\r\n\r\n", screensSeat, view, chunkBytes-1)
+			require.NoError(t, err)
+			raw := bufio.NewReader(conn)
+			answer, err := http.ReadResponse(raw, nil)
+			require.NoError(t, err)
+			defer answer.Body.Close()
+			beat, err := raw.Peek(1)
+			require.NoError(t, err)
+			require.Equal(t, "0", string(beat))
+			if !comes {
+				r.links.EditRefusals(func(s *link.Refusals) { s.ByOrigin = link.ErrRefused })
+				_, err = io.ReadAll(raw)
+				require.ErrorIs(t, err, syscall.ECONNRESET)
+				return
+			}
+			r.goTo(site)
+			body, err := io.ReadAll(answer.Body)
+			require.NoError(t, err)
+			require.NoError(t, film.Manifest.Tracks[0].Chunks[0].Verify(body))
 		})
 	}
 }

@@ -71,12 +71,15 @@ type conn struct {
 	header    headerMeter
 }
 
-type connKey struct{}
+type (
+	connKey   struct{}
+	secureKey struct{}
+)
 
 // withConn lets a connection's requests find it.
 func withConn(ctx context.Context, accepted net.Conn) context.Context {
 	if secure, ok := accepted.(*tls.Conn); ok {
-		accepted = secure.NetConn()
+		ctx, accepted = context.WithValue(ctx, secureKey{}, secure), secure.NetConn()
 	}
 	return context.WithValue(ctx, connKey{}, accepted)
 }
@@ -84,6 +87,12 @@ func withConn(ctx context.Context, accepted net.Conn) context.Context {
 // ConnOf gives the connection under a request that Limits.Serve has taken.
 func ConnOf(r *http.Request) net.Conn {
 	return r.Context().Value(connKey{}).(*conn).Conn //nolint:forcetypeassert // The listener makes no other.
+}
+
+// TLSOf gives the connection of TLS under a request that Limits.Serve has taken, or nil.
+func TLSOf(r *http.Request) *tls.Conn {
+	secure, _ := r.Context().Value(secureKey{}).(*tls.Conn)
+	return secure
 }
 
 // count adds to the number of open requests.

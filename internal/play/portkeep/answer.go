@@ -101,7 +101,7 @@ func Socket(r *http.Request) io.Writer {
 // ResetAtClose says whether a request's connection is to end with a reset, which no client takes for the end of a body.
 // That holds whichever process is the last to have the socket, and however it ends.
 func ResetAtClose(r *http.Request, resets bool) {
-	c := connOf(r)
+	c := connUnder(r)
 	if c == nil {
 		return
 	}

@@ -65,6 +65,10 @@ func connOf(r *http.Request) *conn {
 	if r.TLS != nil {
 		return nil
 	}
+	return connUnder(r)
+}
+
+func connUnder(r *http.Request) *conn {
 	address, _ := r.Context().Value(http.LocalAddrContextKey).(ownAddress)
 	return address.conn
 }

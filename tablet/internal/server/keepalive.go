@@ -7,6 +7,7 @@ import (
 	"strconv"
 	"time"
 
+	"velmora.example/roadside.git/internal/api/wire"
 	"velmora.example/roadside.git/internal/play/portkeep"
 )
 
@@ -66,6 +67,9 @@ func (w *reply) framing() io.Writer {
 	if !isChunked {
 		return nil
 	}
+	if secure := wire.TLSOf(w.request); secure != nil {
+		return secure
+	}
 	return portkeep.Socket(w.request)
 }
 
@@ -83,6 +87,14 @@ func (w *reply) sendZero() {
 func (w *reply) resetIfCut() {
 	w.resets = true
 	portkeep.ResetAtClose(w.request, true)
+}
+
+// cut ends a connection whose answer can't be finished. TLS would first say that it has ended in good order.
+func (w *reply) cut() {
+	if secure := wire.TLSOf(w.request); secure != nil && w.resets {
+		_ = secure.NetConn().Close() // It may be closed already.
+	}
+	panic(http.ErrAbortHandler) // Ending the body could pass it off as whole.
 }
 
 // goOnBeating takes the time since the player last heard anything.

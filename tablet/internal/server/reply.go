@@ -322,7 +322,7 @@ func (w *reply) end(failure error) error {
 	case w.sent:
 		slog.Warn("cutting a player's download short", "error", failure)
 		w.noteGap(failure)
-		panic(http.ErrAbortHandler) // Ending the body could pass it off as whole.
+		w.cut()
 	default:
 		w.Header().Del("Content-Length")
 		w.Header().Del("Content-Range")
