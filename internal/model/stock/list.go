@@ -42,6 +42,8 @@ type Track struct {
 	Plays float32
 	// First is the first track of its version, by which that is withheld. It is 0 in a list of release 5.
 	First chunk.TrackID `cbor:"-"`
+	// Content is the same in a later version that has the same chunks. It is 0 in a list of release 6.
+	Content uint64 `cbor:"-"`
 }
 
 // A Run is the chunks of a track from the End of its last run to this End.
@@ -114,6 +116,29 @@ func (l *List) NameVersions(first func(chunk.TrackID) chunk.TrackID) {
 	}
 }
 
+// NameContents gives each track its Content, before the list is in use.
+func (l *List) NameContents(content func(chunk.TrackID) uint64) {
+	for i := range l.tracks {
+		l.tracks[i].Content = content(l.tracks[i].ID)
+	}
+}
+
+// Successors pairs the tracks that an earlier list had, and this one lacks, with new ones that have the same chunks.
+func (l *List) Successors(earlier *List) map[chunk.TrackID]chunk.TrackID {
+	fresh, successors := map[uint64][]chunk.TrackID{}, map[chunk.TrackID]chunk.TrackID{}
+	for _, t := range l.tracks {
+		if t.Content != 0 && earlier.Track(t.ID).ID != t.ID {
+			fresh[t.Content] = append(fresh[t.Content], t.ID)
+		}
+	}
+	for _, t := range earlier.tracks {
+		if same := fresh[t.Content]; len(same) > 0 && l.Track(t.ID).ID != t.ID {
+			successors[t.ID], fresh[t.Content] = same[0], same[1:]
+		}
+	}
+	return successors
+}
+
 // Depths gives the end of each of a track's runs, with the size of a stock that reaches its middle.
 func (l *List) Depths(id chunk.TrackID) iter.Seq2[int32, int64] {
 	return func(yield func(int32, int64) bool) {
@@ -168,6 +193,8 @@ type encodedTracks struct {
 	Tracks []Track `cbor:"1,keyasint"`
 	// Firsts has each track's First, exclusive-ored with its ID, since they are mostly the same.
 	Firsts []chunk.TrackID `cbor:"4,keyasint,omitempty"`
+	// Contents has each track's.
+	Contents []uint64 `cbor:"5,keyasint,omitempty"`
 }
 
 type encodedList struct {
@@ -183,6 +210,11 @@ func (l *List) Encode() ([]byte, error) {
 	if slices.ContainsFunc(l.tracks, func(t Track) bool { return t.First != 0 }) {
 		for _, t := range l.tracks {
 			e.Firsts = append(e.Firsts, t.First^t.ID)
+		}
+	}
+	if slices.ContainsFunc(l.tracks, func(t Track) bool { return t.Content != 0 }) {
+		for _, t := range l.tracks {
+			e.Contents = append(e.Contents, t.Content)
 		}
 	}
 	for _, r := range l.runs {
@@ -219,6 +251,9 @@ func DecodeTracks(packed io.Reader) ([]Track, error) {
 func (e *encodedTracks) whole() []Track {
 	for i := range min(len(e.Firsts), len(e.Tracks)) {
 		e.Tracks[i].First = e.Firsts[i] ^ e.Tracks[i].ID
+	}
+	for i := range min(len(e.Contents), len(e.Tracks)) {
+		e.Tracks[i].Content = e.Contents[i]
 	}
 	return e.Tracks
 }

@@ -140,7 +140,7 @@ func (d *Dir) drop(id chunk.ID) {
 // Drops counts the chunks that have been let go, so that a caller can tell whether any has.
 func (d *Dir) Drops() int64 { return d.drops.Load() }
 
-// Follow moves to an encoded list, and deletes the chunks that it lacks. It does so even if the list can't be saved.
+// Follow moves to an encoded list, and deletes the chunks that it lacks, unless it has them under a later version. It does so even if the list can't be saved.
 // Its calls and those of SaveList must not overlap.
 func (d *Dir) Follow(encoded []byte) error {
 	list, err := stock.DecodeList(encoded)
@@ -149,11 +149,46 @@ func (d *Dir) Follow(encoded []byte) error {
 	}
 	d.unsaved = encoded
 	unsaved := d.SaveList() // First, so that the next start ends a long deletion which a power cut has broken off.
+	d.inherit(list)
 	d.change(func() { d.reshelve(list, title.Sum(encoded)) })
 	if unsaved != nil {
 		return d.SaveList()
 	}
 	return nil
+}
+
+// inherit gives the files of replaced tracks the names that they have in the next list. They are on no shelf until that is followed.
+// Nothing is synced: a file that a power cut leaves under its old name is deleted.
+func (d *Dir) inherit(next *stock.List) {
+	var earlier *stock.List
+	d.Inspect(func(s *stock.Shelf) { earlier = s.List() })
+	for former, successor := range next.Successors(earlier) {
+		var held []int32
+		d.Inspect(func(s *stock.Shelf) { held = slices.Collect(s.Of(former)) })
+		for _, index := range held {
+			if d.life.Err() != nil {
+				return
+			}
+			d.rename(chunk.ID{Track: former, Index: index}, chunk.ID{Track: successor, Index: index})
+		}
+	}
+}
+
+// rename leaves a chunk that it can't move to be deleted.
+func (d *Dir) rename(from, to chunk.ID) {
+	var size int64
+	d.Inspect(func(*stock.Shelf) { size = d.sizes.of(from) })
+	move := func() (string, error) { return d.file(to), os.Rename(d.file(from), d.file(to)) }
+	_, err := diskcall.Get(d.writes, to, move, remove)
+	if err != nil {
+		return
+	}
+	d.change(func() {
+		d.sizes.set(to, size)
+		if d.shelf.Has(from) {
+			d.drop(from)
+		}
+	})
 }
 
 // SaveList saves the list that is followed, unless the folder has it.

@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"velmora.example/roadside.git/internal/media/chunk"
+	"velmora.example/roadside.git/internal/media/title"
 	"velmora.example/roadside.git/internal/model/bidding"
 	"velmora.example/roadside.git/internal/model/stock"
 	"velmora.example/roadside.git/internal/play/stockdir"
@@ -149,4 +150,34 @@ func BenchmarkTwoTerabytes(b *testing.B) {
 	b.ReportMetric(time.Since(began).Seconds()*1e3, "follow-ms")
 	ids, _ := held(d)
 	require.Len(b, ids, 8000*84)
+}
+
+func TestANewVersionWithTheSameChunksKeepsTheirFiles(t *testing.T) {
+	const chunks, bytes = 40, 100
+	versionOf := func(from int32, contents ...uint64) (*stock.List, []byte) {
+		list, _ := listOf(t, from, int32(len(contents)), chunks, bytes)
+		list.NameContents(func(id chunk.TrackID) uint64 { return contents[int32(id)-from] })
+		encoded, err := list.Encode()
+		require.NoError(t, err)
+		return list, encoded
+	}
+	path := t.TempDir()
+	first, encoded := versionOf(1, 7, 8, 0)
+	write(t, path, first, encoded, bytes)
+	marked := []byte("the same bytes")
+	require.NoError(t, os.WriteFile(filepath.Join(path, stockdir.Name(chunk.ID{Track: 1, Index: 33})), marked, 0o600))
+	d := load(t.Context(), t, path, 1<<20)
+
+	_, encoded = versionOf(11, 0, 9, 7)
+	require.NoError(t, d.Follow(encoded))
+	for _, d := range []*stockdir.Dir{d, load(t.Context(), t, path, 1<<20)} {
+		ids, _ := held(d)
+		require.Len(t, ids, chunks)
+		require.False(t, slices.ContainsFunc(ids, func(id chunk.ID) bool { return id.Track != 13 }))
+		_, err := d.Read(chunk.ID{Track: 13, Index: 33}, title.Chunk{Hash: title.Sum(marked), Size: int32(len(marked))})
+		require.NoError(t, err)
+	}
+	files, err := os.ReadDir(path)
+	require.NoError(t, err)
+	require.Len(t, files, chunks+1)
 }

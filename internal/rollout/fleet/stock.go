@@ -158,6 +158,7 @@ func (s *stockLists) make(in plan.Input, c *catalogue, today time.Time) error {
 		return err
 	}
 	list.NameVersions(func(id chunk.TrackID) chunk.TrackID { return c.tracks[id].title.Tracks[0].ID })
+	list.NameContents(func(id chunk.TrackID) uint64 { return c.tracks[id].title.Tracks[c.tracks[id].position].Content() })
 	encoded, err := list.Encode()
 	if err == nil {
 		s.latest.Store(&stockList{list, encoded, title.Sum(encoded)})

@@ -60,6 +60,21 @@ type Track struct {
 	// Picture and Codec are as the playlist declares them for a rung.
 	Picture display.Size
 	Codec   display.Codec
+
+	content uint64
+}
+
+// Content is the same for tracks that have the same chunks, and most likely differs otherwise. It proves nothing.
+func (t Track) Content() uint64 { return t.content }
+
+// nameContents works from the marks, so it needs nothing more to be saved.
+func (o *Outline) nameContents() {
+	for i, marks := range o.Marks {
+		b := binary.BigEndian.AppendUint64(nil, uint64(o.Tracks[i].Bytes))
+		b, _ = binary.Append(b, binary.BigEndian, marks) // They have a fixed size.
+		sum := title.Sum(b)
+		o.Tracks[i].content = binary.BigEndian.Uint64(sum[:])
+	}
 }
 
 // Of makes a manifest's outline.
@@ -80,6 +95,7 @@ func Of(m *title.Manifest) *Outline {
 			o.Tracks[i].Largest = *track.LastResortOf
 		}
 	}
+	o.nameContents()
 	o.Unexamined = !mix.IsExamined(m) && len(o.Tracks) > 1 && len(m.Renditions()) > 1
 	o.SetsFollowed = !mix.MayGarble(m)
 	ladders := mix.Ladders(m)
@@ -109,7 +125,12 @@ func decode(manifest title.Hash, saved []byte) (*Outline, error) {
 		return nil, errUnfit
 	}
 	o := new(Outline)
-	return o, gob.NewDecoder(bytes.NewReader(saved[:end])).Decode(o)
+	err := gob.NewDecoder(bytes.NewReader(saved[:end])).Decode(o)
+	if err != nil {
+		return nil, err
+	}
+	o.nameContents()
+	return o, nil
 }
 
 func checksum(manifest title.Hash, body []byte) uint32 {
