@@ -144,9 +144,9 @@ func (f servedFeed) Take(ctx context.Context, index int32, p playback.Pace) ([]b
 			f.approach(r)
 			part, retry, ok = f.choose(r)
 		}
-		if ok && r.Memory != nil && !r.Memory.TryRoom(int64(f.Chunk(part).Size)) {
+		if ok && r.lacksMemory(f.Chunk(part)) {
 			err = f.awaitMemory(ctx, r, part)
-			if err != nil && eng.life.Err() == nil {
+			if err != nil {
 				return nil, part, err
 			}
 			continue
@@ -167,15 +167,7 @@ func (f servedFeed) Take(ctx context.Context, index int32, p playback.Pace) ([]b
 			f.hopeless = false
 			return nil, part, f.failure(r, nil)
 		}
-		eng.withheld.KeepCurrent(!eng.links.HasCellular() && f.isMissed(r))
-		if eng.links.IsCapped() || eng.links.Origin == nil && r.IsHLSPlayer() { // Nothing wakes it when its chunk becomes overdue.
-			retry = min(retry, eng.now()+0.5)
-		}
-		if r.Memory != nil {
-			r.Memory.LeaveRoom()
-		}
-		r.waited = true
-		err = f.await(ctx, retry)
+		err = f.awaitChunk(ctx, r, retry)
 		if err != nil && eng.life.Err() == nil {
 			return nil, part, f.failure(r, err)
 		}
@@ -183,7 +175,26 @@ func (f servedFeed) Take(ctx context.Context, index int32, p playback.Pace) ([]b
 	return f.lastWord(r)
 }
 
-// awaitMemory gives up the lock meanwhile, so the chunk must then be chosen again.
+// awaitChunk gives up the lock, and the request's memory, until it is time to look again.
+func (f *feed) awaitChunk(ctx context.Context, r *request, retry float64) error {
+	eng := f.view.engine
+	eng.withheld.KeepCurrent(!eng.links.HasCellular() && f.isMissed(r))
+	if eng.links.IsCapped() || eng.links.Origin == nil && r.IsHLSPlayer() { // Nothing wakes it when its chunk becomes overdue.
+		retry = min(retry, eng.now()+0.5)
+	}
+	if r.Memory != nil {
+		r.Memory.LeaveRoom()
+	}
+	r.waited = true
+	return f.await(ctx, retry)
+}
+
+// lacksMemory takes room for a chunk, unless that needs a wait.
+func (r *request) lacksMemory(c title.Chunk) bool {
+	return r.Memory != nil && !r.Memory.TryRoom(int64(c.Size))
+}
+
+// awaitMemory gives up the lock meanwhile, so the chunk must then be chosen again. It also ends when the tablet stops.
 func (f *feed) awaitMemory(ctx context.Context, r *request, part fetch.Part) error {
 	eng, size := f.view.engine, int64(f.Chunk(part).Size)
 	ctx, cancel := context.WithCancel(ctx)
@@ -193,7 +204,7 @@ func (f *feed) awaitMemory(ctx context.Context, r *request, part fetch.Part) err
 	eng.mu.Unlock()
 	defer eng.mu.Lock()
 	err := r.Memory.AwaitRoom(ctx, size)
-	if err != nil {
+	if err != nil && eng.life.Err() == nil {
 		return fmt.Errorf("other players have all the memory for chunks: %w: %w", spool.ErrUnavailable, err)
 	}
 	return nil

@@ -8,7 +8,7 @@
 
 **Fix.** The spool runs 128 saves at once. A view's lock is free during its save, and whatever comes meanwhile shares the next. Each manifest has a lock of its own.
 
-**Test.** `TestABusloadsSavesGoSideBySide`.
+**Tests.** `TestABusloadsSavesGoSideBySide` and `TestChunksThatBeginDuringASaveShareTheNext`.
 
 **Cost.** A disk that hangs can tie up 128 threads, for 16. A disk that takes its syncs strictly in turn gains nothing: that would need one file for all views, and so a new format.
 [Syncs of half a chunk's length](slow-syncs-stall-a-held-film.md#what-is-left) still stall a film.

@@ -9,6 +9,7 @@ import (
 	"sync"
 	"syscall"
 
+	"velmora.example/roadside.git/internal/base/durable"
 	"velmora.example/roadside.git/internal/base/fingerprint"
 	"velmora.example/roadside.git/internal/media/title"
 	"velmora.example/roadside.git/tablet/internal/shelf"
@@ -103,11 +104,11 @@ func writeNameless(folder string, b []byte) (file *os.File, prints []fingerprint
 	if shelf.LacksRoom(folder, int64(len(b))+diskSlack) {
 		return nil, nil, syscall.ENOSPC
 	}
-	file, err = os.CreateTemp(folder, "outgoing")
+	file, err = durable.CreateTemp(folder, "outgoing")
 	if err != nil {
 		return nil, nil, err
 	}
-	err = os.Remove(file.Name())
+	err = spool.RemoveFile(file.Name())
 	for piece := range slices.Chunk(b, pieceBytes) {
 		if err == nil {
 			_, err = file.Write(piece)
