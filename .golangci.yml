@@ -214,6 +214,6 @@ linters:
       - {text: *disk, linters: [forbidigo], path: '^internal/keep/origin/(member/|outside/mark(file)?\.go$)'}
       # and those that only a start, an operator's tool or a task of their own runs.
       - {text: *disk, linters: [forbidigo], path: '^internal/api/trust/(application|authority|bundle|credential|init|pem|rotate)\.go$'}
-      - {text: *disk, linters: [forbidigo], path: '^tablet/(mobile/mobile|internal/shelf/free_linux)\.go$'}
+      - {text: *disk, linters: [forbidigo], path: '^tablet/(mobile/mobile|internal/(shelf/free_linux|outgoing/parcel))\.go$'}
       - {text: *disk, linters: [forbidigo], path: '^internal/offer/(agent/(openness|passes)|ap/(enrol|holders|settings))\.go$'}
       - {text: *disk, linters: [forbidigo], path: '^internal/keep/(blob/survey|origin/(folder|packed/locator|restore|storage|unfinished))\.go$'}
