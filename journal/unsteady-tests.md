@@ -201,3 +201,6 @@ With one call in nine failing, 24 seeds passed, in 444 terms.
 What does read too little is a test that sends a claim once, and takes the answer for an acknowledgement. Many of the fleet's tests do. The leader has that time only in memory until its next save, and says so in the receipt.
 One write that times out ends the term, and the next leader lacks it until the tablet sends it again, which such a test never does. `TestAClaimThatNoReceiptCoversCountsWhenItIsSentToTheNextLeader` makes that happen with one planted time-out.
 It fits all that was recorded of the three failures, but is not proof that it was their cause.
+
+The fleet's `watchFilm` now sends its claim until a receipt covers it. We also tried real processes: eight tablets reported for 150 s and were killed now and then, while three nodes were killed or paused 18 times, alone or two at once.
+All 4,123 s were counted, and none of 152 readings was below an earlier one. That is one run.
