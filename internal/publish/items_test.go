@@ -102,5 +102,5 @@ func TestADisksOwnFoldersAreNoTitles(t *testing.T) {
 	}.write(t)
 	items, _, err := Items(dir)
 	require.NoError(t, err)
-	require.Equal(t, []Item{{Name: "Recycled", Source: filepath.Join(dir, "Recycled")}, {Name: "harbour", Source: filepath.Join(dir, "harbour")}}, items)
+	require.Equal(t, []Item{{Name: "Recycled", Source: filepath.Join(dir, "Recycled"), IsListed: true}, {Name: "harbour", Source: filepath.Join(dir, "harbour"), IsListed: true}}, items)
 }

@@ -62,6 +62,7 @@ func TestPublishersShareAListAndEachTitleIsReadOnce(t *testing.T) {
 	require.NoError(t, os.Chtimes(edited, before.ModTime(), before.ModTime()))
 	_, err = c.Operator.Withdraw(t.Context(), "8")
 	require.NoError(t, err)
+	p.BringBack = []string{"8"}
 	results, _, err := release(t, p, dir)
 	require.NoError(t, err)
 	require.EqualValues(t, titles+2, readings.Load(), "a rerun reads only what has changed")
