@@ -167,7 +167,7 @@ func (c *Credentials) spent(authority *trust.Authority, subject string) bool {
 func (c *Credentials) Reinstate(ctx context.Context, authority *trust.Authority, entries []withheld.Entry, onlyUnknown bool) error {
 	entries = slices.DeleteFunc(slices.Clone(entries), func(e withheld.Entry) bool { return e.Kind != withheld.Credential })
 	const logEntries = 2
-	for some := range slices.Chunk(entries, (maxOps-logEntries)/writesToEnd) {
+	for _, some := range distinctRuns(entries, (maxOps-logEntries)/writesToEnd) {
 		if len(c.reinstatementOf(authority, some, onlyUnknown).ops) == 0 { // What the mirror has, etcd has.
 			continue
 		}
@@ -192,6 +192,18 @@ func (c *Credentials) Reinstate(ctx context.Context, authority *trust.Authority,
 		}
 	}
 	return nil
+}
+
+// distinctRuns cuts entries into runs of at most so many, in which no subject comes twice: a transaction may write a key only once.
+func distinctRuns(entries []withheld.Entry, most int) (runs [][]withheld.Entry) {
+	for _, e := range entries {
+		last := len(runs) - 1
+		if last < 0 || len(runs[last]) == most || slices.ContainsFunc(runs[last], func(had withheld.Entry) bool { return had.Subject == e.Subject }) {
+			runs, last = append(runs, nil), last+1
+		}
+		runs[last] = append(runs[last], e)
+	}
+	return runs
 }
 
 // A reinstatement is one transaction of Reinstate.
