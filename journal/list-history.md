@@ -7,7 +7,7 @@ The device took the lost changes for old news, and was never sent the new ones i
 
 ## What was chosen
 
-Each start of a voter writes a row with a random name: an epoch. A revision belongs to the last epoch that was written before it. Every rollback of disks has a start in it, so the two branches differ from their first change on.
+Each start of a voter writes a row with a random name: an epoch. It has every revision from the list's last change until the next epoch. Every rollback of disks has a start in it, so the two branches differ from their first change on.
 `Version.Compare` says same, behind, ahead, forked or foreign. A signed part has the epochs of its revisions, so two parts can prove a fork to anybody. Only this design was built, and the other rows are reasoning.
 
 | question | chosen | not chosen, and why |
@@ -18,7 +18,7 @@ Each start of a voter writes a row with a random name: an epoch. A revision belo
 | What does a device do with the other branch? | Keeps its own, sets those parts aside, and shows both | Taking both: revisions order nothing between branches, so a later "open" would overwrite the very withdrawal that was lost |
 | What does the origin do? | Stops, as at any rollback. A salvage begins an era, and the usual hand-back merges by stamps | A merge while it serves would be a second way to restore, with a closing and a count of sites of its own |
 | What stops it? | Only signed parts | A device's bare version would let a stolen site stop the city |
-| Which epochs are deleted? | One that has a successor and no change, at the next start | The last may have a change on its way. Deleting that would look like a fork |
+| Which epochs are deleted? | Those with no change, at the next start, in a transaction that holds only if nothing was written meanwhile | At first an epoch began at its own row, and a spent one's revisions went back to the one before. [That hid two kinds of rollback](bugs/rollback-just-after-a-snapshot-passes.md) |
 
 Parts alone were my first design. They miss two branches of the same length, since nobody then lacks anything. On an idle cluster that is likely: one lost withdrawal and one later revocation have the same revision.
 So versions carry the epoch too, and a device that sees another at its own revision shows its latest parts.

@@ -3,6 +3,7 @@ package origin_test
 import (
 	"fmt"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -107,4 +108,40 @@ func TestRestartsAreNoForkAndLeaveNoEpochsBehind(t *testing.T) {
 		require.Less(t, sizes[1], sizes[0]+25, "it has only the first list's last epoch beyond that")
 		require.Equal(t, withheld.Same, site.Compare(listVersionOf(t, c)))
 	})
+}
+
+// A snapshot of running nodes has their epoch, and so has whatever they did next.
+func TestARollbackToASnapshotOfRunningNodesShows(t *testing.T) {
+	for name, then := range map[string]func(*origintest.Cluster){
+		"at once": func(*origintest.Cluster) {},
+		"after other writes and restarts": func(c *origintest.Cluster) {
+			for i := range 10 {
+				publishSmall(c, 1, fmt.Sprint("new-", i))
+			}
+			for range 2 {
+				c.Stop(0)
+				c.StartAll()
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			origintest.InVirtualTime(t, func(t *testing.T) {
+				c := origintest.Start(t, 1, nil)
+				site := enrolListSite(t, c, "quay")
+				publishSmall(c, 1, "film")
+				time.Sleep(time.Minute)
+				snapshot := copyOf(t, c, 0)
+				withdraw(t, c, "film")
+				site.meet()
+				c.Stop(0)
+				c.Configs[0].Dir = snapshot
+				c.StartAll()
+				then(c)
+				require.NoError(t, c.Operator.Revoke(t.Context(), originapi.Subject{Role: trust.RoleTablet, Name: "bus"}))
+				require.NoError(t, site.CatchUp(t.Context(), site.origin))
+				_ = site.HandBack(t.Context(), site.origin, listVersionOf(t, c)) // It may stop before it has answered.
+				c.Await(func() error { return stoppedFor(c, 0, "rolled back") })
+			})
+		})
+	}
 }
