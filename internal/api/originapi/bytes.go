@@ -16,7 +16,7 @@ import (
 
 // Chunk fetches a whole chunk, and checks it.
 func (c *Client) Chunk(ctx context.Context, want title.Chunk) ([]byte, error) {
-	return c.read(ctx, Request{Method: http.MethodGet, Path: PathChunks + want.Hash.String()}, int64(want.Size), want.Verify)
+	return c.read(ctx, Request{Method: http.MethodGet, Path: PathChunks + want.Hash.String(), Lengthy: true}, int64(want.Size), want.Verify)
 }
 
 // OpenChunk streams a chunk from the given offset to its end. The reader gives exactly that many
@@ -29,6 +29,7 @@ func (c *Client) OpenChunk(ctx context.Context, want title.Chunk, offset int64, 
 // OpenPaced is OpenChunk for a tablet on cellular, which tells its news and is given a horizon.
 func (c *Client) OpenPaced(ctx context.Context, want title.Chunk, offset int64, grounds Grounds, news pacing.News) (body io.ReadCloser, horizon float64, err error) {
 	request := grounds.Request(PathChunks + want.Hash.String())
+	request.Lengthy = true // A node that only serves may have to fetch it first.
 	writeNews(request.Header, news)
 	var wantRange string
 	if offset > 0 {
@@ -57,8 +58,25 @@ func (c *Client) Blob(ctx context.Context, digest title.Hash) ([]byte, error) {
 
 // Object fetches what a route has under a digest, and checks it.
 func (c *Client) Object(ctx context.Context, route string, digest title.Hash) ([]byte, error) {
-	return c.read(ctx, Request{Method: http.MethodGet, Path: route + digest.String()}, title.MaxBatchBytes,
+	return c.read(ctx, Request{Method: http.MethodGet, Path: route + digest.String(), Lengthy: true}, title.MaxBatchBytes,
 		func(data []byte) error { return title.Verify(title.Object{Hash: digest, Data: data}) })
+}
+
+// Borrow is Object for a node that only serves, whose reads would fill one voting node's link. It spreads
+// them over all, and writes to seen each part as it comes, checked or not.
+func (c *Client) Borrow(ctx context.Context, route string, digest title.Hash, seen io.Writer) (data []byte, err error) {
+	err = c.spreadOut(ctx, Request{Method: http.MethodGet, Path: route + digest.String()}, wire.PathReady, func(resp *http.Response) (err error) {
+		defer resp.Body.Close()
+		data, err = wire.ReadAll(io.TeeReader(resp.Body, seen), resp.ContentLength, title.MaxBatchBytes)
+		if err != nil {
+			return err
+		}
+		return title.Verify(title.Object{Hash: digest, Data: data})
+	})
+	if err != nil {
+		return nil, err
+	}
+	return data, nil
 }
 
 // Manifest fetches, checks and decodes a manifest.

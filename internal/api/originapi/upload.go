@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"velmora.example/roadside.git/internal/api/wire"
 	"velmora.example/roadside.git/internal/media/title"
 )
 
@@ -23,54 +24,59 @@ const (
 // other calls keep to one: otherwise its uplink would carry every byte twice, and the others' none.
 func (c *Client) Upload(ctx context.Context, chunks []title.Object) error {
 	request := Request{Method: http.MethodPost, Path: PathUpload, Body: title.EncodeBatch(chunks)}
-	c.uploads.first.Do(func() { c.uploads.started = c.probeFirst(ctx) })
+	return c.spreadOut(ctx, request, PathTitle, discard)
+}
+
+// spreadOut sends a request to the least busy of the nodes that answer a GET of probePath, and failing that to each in turn.
+func (c *Client) spreadOut(ctx context.Context, request Request, probePath string, use func(*http.Response) error) error {
+	c.uploads.first.Do(func() { c.uploads.started = c.probeFirst(ctx, probePath) })
 	select {
 	case <-c.uploads.started:
 	case <-ctx.Done():
 		return ctx.Err()
 	}
-	c.probeUnheard(ctx)
+	c.probeUnheard(ctx, probePath)
 	node, found := c.uploads.begin()
 	if found {
-		err := c.try(ctx, node, request, c.wait(request), discard)
-		c.uploads.end(node, err == nil || ctx.Err() != nil)
-		if err == nil || ctx.Err() != nil {
+		err := c.try(ctx, node, request, c.wait(request), use)
+		isOver := err == nil || ctx.Err() != nil || wire.Status(err) == http.StatusNotFound
+		c.uploads.end(node, isOver)
+		if isOver {
 			return err
 		}
 	}
-	_, err := c.read(ctx, request, maxAnswerBytes, nil)
-	return err
+	return c.each(ctx, request, use)
 }
 
 func discard(resp *http.Response) error { return resp.Body.Close() }
 
 // probeFirst gives what is closed when all probes have ended, or have had their time.
-func (c *Client) probeFirst(ctx context.Context) <-chan struct{} {
+func (c *Client) probeFirst(ctx context.Context, path string) <-chan struct{} {
 	probing, end := context.WithTimeout(context.WithoutCancel(ctx), firstProbesWait)
 	go func() {
 		defer end()
-		c.probeUnheard(ctx).Wait()
+		c.probeUnheard(ctx, path).Wait()
 	}()
 	return probing.Done()
 }
 
-func (c *Client) probeUnheard(ctx context.Context) *sync.WaitGroup {
+func (c *Client) probeUnheard(ctx context.Context, path string) *sync.WaitGroup {
 	probes := new(sync.WaitGroup)
 	for _, node := range c.uploads.unheard(len(c.URLs)) {
-		probes.Go(func() { c.probe(context.WithoutCancel(ctx), node) })
+		probes.Go(func() { c.probe(context.WithoutCancel(ctx), node, path) })
 	}
 	return probes
 }
 
 // probe asks a node something cheap, since a silent one would hold up an upload for much longer.
-func (c *Client) probe(ctx context.Context, node int) {
-	err := c.try(ctx, node, Request{Method: http.MethodGet, Path: PathTitle}, quickWait, discard)
+func (c *Client) probe(ctx context.Context, node int, path string) {
+	err := c.try(ctx, node, Request{Method: http.MethodGet, Path: path}, quickWait, discard)
 	c.uploads.mu.Lock()
 	defer c.uploads.mu.Unlock()
 	c.uploads.nodes[node].answers = err == nil
 }
 
-// spread keeps count of a client's uploads to each node.
+// spread keeps count of a client's transfers with each node.
 type spread struct {
 	first sync.Once
 	// started is closed once the first probes need no longer be waited for.

@@ -10,6 +10,7 @@ import (
 
 	"velmora.example/roadside.git/internal/keep/blob"
 	"velmora.example/roadside.git/internal/keep/origin/replica"
+	"velmora.example/roadside.git/internal/keep/origin/upstream"
 	"velmora.example/roadside.git/internal/media/title"
 )
 
@@ -40,6 +41,10 @@ type opened struct {
 // read opens an object for a client. Hashing this node's copy takes a turn, and waiting for a peer's does not.
 // If a peer's comes first, this node's read keeps its turn and goes on, so that its verdict is not lost.
 func (g *gates) read(ctx context.Context, shelf *replica.Shelf, hash title.Hash) (io.ReadSeekCloser, error) {
+	borrowed, onlyServes := shelf.Store.(*upstream.Store)
+	if onlyServes {
+		return g.readBorrowed(ctx, shelf, borrowed, hash)
+	}
 	leave, err := g.reads.EnterToFinish(ctx)
 	if err != nil {
 		return g.detours.insteadOfShedding(ctx, shelf, hash, err)

@@ -9,6 +9,7 @@ import (
 	"net"
 	"net/http"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -34,6 +35,8 @@ const (
 	// cutOffAfter outlasts an election.
 	cutOffAfter   = 3 * time.Second
 	askAgainEvery = 250 * time.Millisecond
+	// fetchesPerCore is few, so that on a full link the first to be asked for come soon, instead of all late.
+	fetchesPerCore = 4
 )
 
 func (c *Config) completeServeOnly() error {
@@ -58,6 +61,7 @@ type borrower struct {
 	node     *Node
 	voters   *originapi.Client
 	cache    *upstream.Cache
+	misses   *upstream.Misses
 	metadata atomic.Pointer[upstream.Metadata]
 }
 
@@ -73,8 +77,9 @@ func openBorrower(ctx context.Context, n *Node) (*borrower, *stores, error) {
 	if err != nil {
 		return nil, nil, errors.Join(err, locked.Close())
 	}
-	locked.titles = &upstream.Store{Shelf: string(catalogue.Titles), Voters: b.voters, Cache: b.cache}
-	locked.blobs = &upstream.Store{Shelf: string(catalogue.Blobs), Voters: b.voters, Cache: b.cache}
+	b.misses = upstream.NewMisses(runtime.GOMAXPROCS(0)*fetchesPerCore, func() { n.shed("miss") })
+	locked.titles = &upstream.Store{Shelf: string(catalogue.Titles), Voters: b.voters, Cache: b.cache, Misses: b.misses}
+	locked.blobs = &upstream.Store{Shelf: string(catalogue.Blobs), Voters: b.voters, Cache: b.cache, Misses: b.misses}
 	return b, locked, nil
 }
 
@@ -164,6 +169,7 @@ func (b *borrower) admit(next http.Handler) wire.Handler {
 		forVoters = append(forVoters, originapi.PathGrant)
 	}
 	aboutItself := []string{wire.PathHealth, wire.PathReady, routes.Metrics.Path}
+	next = wire.WithProgress(next) // for those who wait for a miss
 	return func(w http.ResponseWriter, r *http.Request) error {
 		caller, _ := trust.Peer(r.TLS)
 		isDevice := !caller.Role.IsStaff() && caller.Role != trust.RoleOrigin

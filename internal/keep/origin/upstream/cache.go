@@ -64,12 +64,17 @@ func (c *Cache) recall() error {
 
 func (c *Cache) path(hash title.Hash) string { return filepath.Join(c.dir, hash.String()) }
 
+// has counts as a read of the object.
+func (c *Cache) has(hash title.Hash) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	_, has := c.sizes.Get(hash)
+	return has
+}
+
 // open gives nil unless it has a copy that matches the hash.
 func (c *Cache) open(hash title.Hash) io.ReadSeekCloser {
-	c.mu.Lock()
-	_, has := c.sizes.Get(hash)
-	c.mu.Unlock()
-	if !has {
+	if !c.has(hash) {
 		return nil
 	}
 	open := func() (io.ReadSeekCloser, error) { return c.openChecked(hash) }

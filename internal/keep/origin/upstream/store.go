@@ -23,18 +23,28 @@ type Store struct {
 	Shelf  string
 	Voters *originapi.Client
 	Cache  *Cache
+	Misses *Misses
 }
 
-// Open implements blob.Store.
+// Has reports whether the cache is likely to have an object. It does not ask the disk.
+func (s *Store) Has(hash title.Hash) bool { return s.Cache.has(hash) }
+
+// OpenCached gives nil unless the cache has a good copy.
+func (s *Store) OpenCached(hash title.Hash) io.ReadSeekCloser { return s.Cache.open(hash) }
+
+// Open implements blob.Store. Its error is wire.ErrOverloaded if the voting nodes shed the request.
 func (s *Store) Open(ctx context.Context, hash title.Hash) (io.ReadSeekCloser, error) {
 	kept := s.Cache.open(hash)
 	if kept != nil {
 		return kept, nil
 	}
-	data, err := s.Voters.Object(ctx, PathObjects+s.Shelf+"/", hash)
-	if wire.Status(err) == http.StatusNotFound {
+	data, err := s.Voters.Borrow(ctx, PathObjects+s.Shelf+"/", hash, s.Misses.watcher(ctx))
+	switch {
+	case wire.Status(err) == http.StatusNotFound:
 		return nil, fmt.Errorf("object %s: %w", hash, blob.ErrNotFound)
-	} else if err != nil {
+	case wire.Overloaded(err):
+		return nil, wire.ErrOverloaded
+	case err != nil:
 		return nil, wire.Errorf(http.StatusServiceUnavailable, "object %s is not on this node, and %v", hash, err)
 	}
 	s.Cache.keep(title.Object{Hash: hash, Data: data})
