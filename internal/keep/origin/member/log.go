@@ -93,9 +93,35 @@ func (f folder) checkLog(s state) (raftLog, error) {
 	case s.Cluster != 0 && log.cluster != s.Cluster:
 		return log, fmt.Errorf("etcd's log is of cluster %x, not %x", log.cluster, s.Cluster)
 	case end.Index < s.Applied:
-		return log, fmt.Errorf("etcd's log ends at entry %d, and had reached %d", end.Index, s.Applied)
+		return log, errShortLog(end, s.Applied)
 	}
 	return log, nil
+}
+
+// checkLiveLog is checkLog for a running etcd, whose files must also have all that its memory has.
+func (f folder) checkLiveLog(s state, live *running) (raftLog, error) {
+	reached, err := live.logEnd()
+	if err != nil { // The memory is being cut short or compacted, and the next check has it.
+		return f.checkLog(s)
+	}
+	log, err := f.checkLog(s)
+	if err == nil && log.end().Index < reached.Index && !log.replaces(reached, live) {
+		err = errShortLog(log.end(), reached.Index)
+	}
+	return log, err
+}
+
+// replaces reports whether the files end early because a later leader has overwritten uncommitted entries. The memory
+// follows only after the sync, however long that takes. Files that have lost their end agree with the memory as far as
+// they go, or else have not heard of a later term.
+func (l raftLog) replaces(reached admit.LogEnd, live *running) bool {
+	end := l.end()
+	term, err := live.log.Term(end.Index)
+	return err == nil && term != end.Term && max(end.Term, l.state.GetTerm()) > reached.Term
+}
+
+func errShortLog(end admit.LogEnd, reached uint64) error {
+	return fmt.Errorf("etcd's log ends at entry %d, and had reached %d", end.Index, reached)
 }
 
 // ownLog reads this node's log, whether or not etcd runs.
@@ -111,9 +137,7 @@ func (s *surveyor) ownLog() (raftLog, error) {
 // auditLog checks the log of a running etcd, which never reads it again by itself.
 func (s *surveyor) auditLog(live *running) (log raftLog, err error) {
 	for range rereads {
-		want := s.self.saved()
-		want.Applied = live.lastIndex() // The files must reach as far as the memory.
-		log, err = s.folder.checkLog(want)
+		log, err = s.folder.checkLiveLog(s.self.saved(), live)
 		if err == nil || shortage(err) {
 			return log, err
 		}
