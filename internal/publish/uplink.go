@@ -12,13 +12,14 @@ import (
 // Titles that shared the link would end together, and leave it idle while the next were read.
 type uplink struct {
 	// turn is held by the title whose batches are being begun.
-	turn, batches *semaphore.Weighted
+	turn    *semaphore.Weighted
+	batches *window
 	// allBegun is called when a title's last batch is under way.
 	allBegun func()
 }
 
-func newUplink(batchesAtOnce int) *uplink {
-	return &uplink{turn: semaphore.NewWeighted(1), batches: semaphore.NewWeighted(int64(batchesAtOnce)), allBegun: func() {}}
+func newUplink(mostBatches int) *uplink {
+	return &uplink{turn: semaphore.NewWeighted(1), batches: newWindow(min(uploadsAtOnce, mostBatches), mostBatches), allBegun: func() {}}
 }
 
 // telling gives the same link, for one title.
@@ -37,11 +38,12 @@ func (u *uplink) each(ctx context.Context, batches [][]place, send func(context.
 	}
 	group, groupCtx := errgroup.WithContext(ctx)
 	for _, batch := range batches {
-		if u.batches.Acquire(groupCtx, 1) != nil {
+		end, err := u.batches.begin(groupCtx)
+		if err != nil {
 			break
 		}
 		group.Go(func() error {
-			defer u.batches.Release(1)
+			defer end()
 			return send(groupCtx, batch)
 		})
 	}

@@ -88,6 +88,10 @@ func (g Group) Send(ctx context.Context, to Peer, method, path string, body net.
 	// Every request between nodes may be repeated. This lets net/http do so when it finds that a
 	// kept connection died with the peer's last run; the empty header is not sent.
 	req.Header["Idempotency-Key"] = nil
+	req = wire.AskForProgress(req, func() { // Whoever waits for this node waits for the peer.
+		watch.heard()
+		wire.Progress(ctx)
+	})
 	if g.Votes() {
 		req.Header.Set(headerAddressee, to.URL)
 	}

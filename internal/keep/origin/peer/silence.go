@@ -23,8 +23,10 @@ func watchSilence(ctx context.Context) (context.Context, silence) {
 	return ctx, silence{timer: time.AfterFunc(silenceWait, func() { cancel(errSilent) }), cancel: cancel}
 }
 
+func (s silence) heard() { s.timer.Reset(silenceWait) }
+
 func (s silence) Write(moved []byte) (int, error) {
-	s.timer.Reset(silenceWait)
+	s.heard()
 	return len(moved), nil
 }
 

@@ -78,13 +78,22 @@ func readSteadily(w http.ResponseWriter, r *http.Request, data []byte) error {
 	// A handler that is wrapped may not offer deadlines, and then goes without.
 	control := http.NewResponseController(w)
 	defer func() { _ = control.SetReadDeadline(time.Time{}) }()
+	body := io.TeeReader(r.Body, arriving{r})
 	for len(data) > 0 {
 		_ = control.SetReadDeadline(time.Now().Add(transferWait))
-		n, err := io.ReadFull(r.Body, data[:min(step, len(data))])
+		n, err := io.ReadFull(body, data[:min(step, len(data))])
 		if err != nil {
 			return err
 		}
 		data = data[n:]
 	}
 	return nil
+}
+
+// arriving tells a sender that its batch is still coming in. Its last bytes may have left it long before.
+type arriving struct{ request *http.Request }
+
+func (a arriving) Write(part []byte) (int, error) {
+	wire.Progress(a.request.Context())
+	return len(part), nil
 }

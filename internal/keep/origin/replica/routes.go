@@ -26,7 +26,7 @@ const (
 
 // Routes adds what other nodes call. Only they may get through protect.
 func (s *Shelf) Routes(mux *http.ServeMux, protect func(http.Handler) http.Handler) {
-	mux.Handle("POST "+s.path+pathPut, protect(wire.Handler(s.servePut)))
+	mux.Handle("POST "+s.path+pathPut, protect(wire.WithProgress(wire.Handler(s.servePut))))
 	s.FetchRoute(mux, protect)
 	mux.Handle("POST "+s.path+pathLost, protect(wire.Endpoint(wire.CBOR, peer.MaxMessageBytes,
 		func(r *http.Request, hash title.Hash) (struct{}, error) { return s.lostHere(r.Context(), hash) })))

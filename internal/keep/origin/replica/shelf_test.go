@@ -46,11 +46,20 @@ type node struct {
 
 func (n nodes) RoundTrip(r *http.Request) (*http.Response, error) {
 	answer := httptest.NewRecorder()
-	n[r.URL.Host].ServeHTTP(answer, r)
+	n[r.URL.Host].ServeHTTP(finalOnly{answer}, r)
 	resp := answer.Result()
 	name := n[r.URL.Host].name
 	resp.TLS = &tls.ConnectionState{PeerCertificates: []*x509.Certificate{{Subject: pkix.Name{CommonName: name}, SerialNumber: big.NewInt(1)}}}
 	return resp, nil
+}
+
+// finalOnly drops interim answers, which a recorder would take for the final one.
+type finalOnly struct{ http.ResponseWriter }
+
+func (w finalOnly) WriteHeader(status int) {
+	if status != http.StatusProcessing {
+		w.ResponseWriter.WriteHeader(status)
+	}
 }
 
 // shelvesOf makes a node of each store.
