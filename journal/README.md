@@ -140,6 +140,7 @@ Begin with [the choice of design](00-reading-and-design.md), and [where the time
 | [page-faults](page-faults.md) | Faults of the pages, found in a browser |
 | [seats-share-links](seats-share-links.md) | One scheduler gives a vehicle's seats their turns at the radio and the modem |
 | [seats](seats.md) | A passenger is known by a cookie, the operator by address, and a flood turns over only its own seats |
+| [outgoing-chunks](outgoing-chunks.md) | A half-sent chunk moves to the disk, or a request waits before its first byte |
 
 ## The origin
 
@@ -182,6 +183,9 @@ Begin with [the choice of design](00-reading-and-design.md), and [where the time
 | [sites-and-the-list](sites-and-the-list.md) | A site goes by that list, and doubts no pass |
 | [tablet-and-the-list](tablet-and-the-list.md) | A tablet's ban is the list's entry for it |
 | [tying-passes](tying-passes.md) | The server that sees a tablet ties a pass to it, by a salted hash |
+| [held-titles](held-titles.md) | A hand-back holds a title, and never deletes its film. That replaces heirs |
+| [trial-keys](trial-keys.md) | A trial has unrelated keys, and clusters that share keys take nothing from each other |
+| [list-history](list-history.md) | Epochs show a fork of the list, however far the cluster has gone on |
 
 ## Publishing
 
@@ -209,6 +213,7 @@ Begin with [the choice of design](00-reading-and-design.md), and [where the time
 | [counting-cellular](counting-cellular.md) | Cellular is counted as viewing time is, and kept until the origin has saved it |
 | [bounds-on-counts](bounds-on-counts.md) | Viewing time and cellular are bounded by the time that has passed |
 | [history](history.md) | Ninety days are Parquet files that say whose records they have, so copying them counts nothing twice |
+| [reports-confirmed](reports-confirmed.md) | A report is kept until the leader has it, or its period is named as missing |
 | [openapi-and-dashboard](openapi-and-dashboard.md) | The API's description is made from the table of routes |
 | [tables](tables.md) | One reader takes every table, as spreadsheets save them |
 | [site-lists](site-lists.md) | A newer list's sites are paired by name and position |
