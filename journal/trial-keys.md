@@ -37,6 +37,19 @@ A placement's cluster is not signed, since the last release's tablets would refu
 
 **A view ends when its tablet leaves its cluster.** The tablet forgets that list, so it could not hear a purge. [The way back to a first cluster](withheld-heirs.md#back-from-a-trial) patched this for tablets with cellular, and is deleted. Going back at a site's word stays ruled out for the reason given there.
 
+## People's credentials
+
+The first table turned down naming the cluster in *everything*. That left [a pilot's operator in command of the real origin](bugs/pilots-operator-commands-the-real-origin.md), and for people's certificates alone the objections don't hold.
+
+| option | verdict |
+| --- | --- |
+| Take only credentials that are on record | It locks out whoever enrolled after the restored backup, and `credentials issue`, which is the way back in |
+| Name the era too | A restore would end every credential |
+| **Name the cluster in a URI of the certificate** | Chosen. A restore keeps the cluster, and release 6 ignores the URI |
+
+Anybody may send a certificate for renewal, and its signature is not what counts. So a renewal that only copied the name would let its holder leave it out. The origin writes its own name into each that it has enrolled, which also brings release 6's in at the next rotation.
+Credentials from `init` and `credentials issue` name no cluster, since whoever has the keys' files commands every cluster with them. Nor do devices', which have their own ways of going over.
+
 ## What it cost
 
 - Each `restore` needs one more flag. A trial needs its own `--keys`, `--credential` and bundle, and devices on empty folders.

@@ -53,8 +53,8 @@ func applicantWith(key *ecdsa.PrivateKey) (*Applicant, error) {
 	return &Applicant{PublicKey: public, key: key}, err
 }
 
-// Certify issues the certificate for an Applicant's public key.
-func (a *Authority) Certify(role Role, name string, publicKey []byte) ([]byte, Identity, error) {
+// Certify issues the certificate for an Applicant's public key, in the cluster that enrols it.
+func (a *Authority) Certify(cluster uint64, role Role, name string, publicKey []byte) ([]byte, Identity, error) {
 	if role == RoleOrigin {
 		return nil, Identity{}, errors.New("origin nodes do not enrol")
 	}
@@ -62,7 +62,12 @@ func (a *Authority) Certify(role Role, name string, publicKey []byte) ([]byte, I
 	if err != nil {
 		return nil, Identity{}, fmt.Errorf("not a P-256 public key: %w", err)
 	}
-	cert, err := a.issue(role, name, key, nil)
+	template, err := a.template(role, name, nil)
+	if err != nil {
+		return nil, Identity{}, err
+	}
+	NameCluster(template, role, cluster)
+	cert, err := certify(template, a.Bundle.keys().inUse().root, key, a.issuing)
 	if err != nil {
 		return nil, Identity{}, err
 	}

@@ -52,8 +52,8 @@ func (a *Authority) remember(cert *x509.Certificate) {
 }
 
 // Renew issues a certificate again under the keys in use. It keeps the serial, so revocations hold as
-// before. The caller must know the Holding to be genuine. The result is of no use without the holder's
-// secret key, so it may be given to anyone.
+// before, and the cluster. The caller must know the Holding to be genuine. The result is of no use without
+// the holder's secret key, so it may be given to anyone.
 func (a *Authority) Renew(cert *x509.Certificate) ([]byte, error) {
 	id := identityOf(cert)
 	key, ok := cert.PublicKey.(*ecdsa.PublicKey)
@@ -64,7 +64,7 @@ func (a *Authority) Renew(cert *x509.Certificate) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	template.SerialNumber = cert.SerialNumber
+	template.SerialNumber, template.URIs = cert.SerialNumber, clusterNamedBy(cert)
 	renewed, err := certify(template, a.Bundle.keys().inUse().root, key, a.issuing)
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", id.Subject(), err)

@@ -22,6 +22,8 @@ type Guard struct {
 	Refresh func(context.Context) error
 	// Proof, if set, gives what Revoked takes, for a device.
 	Proof func(trust.Identity) [][]byte
+	// Cluster, if set, gives the one whose people are let in, or 0 if that is not known yet.
+	Cluster func() uint64
 }
 
 // Caller gives the identity of a caller that has one of the roles. Otherwise its error is a 401 or a 403.
@@ -35,6 +37,8 @@ func (g *Guard) Caller(r *http.Request, roles ...trust.Role) (trust.Identity, er
 	switch {
 	case !ok:
 		return id, Errorf(http.StatusUnauthorized, "this needs a credential with a role of %v", roles)
+	case g.Cluster != nil && id.Role.IsStaff() && trust.IsForeign(r.TLS.VerifiedChains[0][0], g.Cluster()):
+		return id, Foreign(id)
 	case g.Keys != nil && g.Keys.Retired(r.TLS):
 		return id, Errorf(http.StatusUnauthorized, "the credential of %s is from a retired authority, and must be renewed", id.Subject())
 	case g.Revocations.Unknown.Load() && id.Role != trust.RoleOrigin:
@@ -49,6 +53,11 @@ func (g *Guard) Caller(r *http.Request, roles ...trust.Role) (trust.Identity, er
 		return id, Errorf(http.StatusForbidden, "%s may not do this: it needs a role of %v", id.Subject(), roles)
 	}
 	return id, nil
+}
+
+// Foreign refuses a credential for which trust.IsForeign holds.
+func Foreign(id trust.Identity) error {
+	return Errorf(http.StatusForbidden, "%s was enrolled at another cluster with the same keys: enrol it at this one, with a new token", id.Subject())
 }
 
 // Require lets through only callers that have one of the roles.

@@ -52,8 +52,15 @@ func openOwnList(c *Config, group peer.Group, guard *wire.Guard) *ownList {
 	}
 	guard.Revocations.Unknown.Store(l.IsLost())
 	guard.Revocations.Also.Store(new(l.revokes))
-	guard.Proof = l.proof
+	guard.Proof, guard.Cluster = l.proof, l.cluster
 	return l
+}
+
+func (l *ownList) cluster() uint64 {
+	if source := l.source.Load(); source != nil {
+		return uint64(source.catalogue.Withheld.Version().Cluster)
+	}
+	return uint64(l.Cluster())
 }
 
 // revokes leaves the last word to the mirror, as far as that has come.

@@ -97,6 +97,7 @@ func (d *Daemon) openFolder() error {
 		Dir: d.cfg.Dir, Bundle: d.cfg.Credential.Bundle, Credential: d.cfg.Credential.Serial, InForce: &d.guard.Revocations, Log: d.log,
 	})
 	d.guard.Proof = d.list.EntryOf
+	d.guard.Cluster = func() uint64 { return uint64(d.list.Cluster()) }
 	return nil
 }
 

@@ -45,6 +45,7 @@ func New(etcd *clientv3.Client, revocations *trust.Revocations) *Catalogue {
 	c.Library = newLibrary(c.mirror, c.AuditLog, c.Shelves)
 	c.Leases.log, c.Leases.credentials, c.Leases.library = c.AuditLog, c.Credentials, c.Library
 	c.Withheld = newWithheld(c.mirror, c.AuditLog, c.Credentials, c.Library)
+	c.Credentials.cluster = func() uint64 { return uint64(c.Withheld.Version().Cluster) }
 	return c
 }
 

@@ -17,6 +17,8 @@ import (
 type Credentials struct {
 	mirror *mirror
 	log    *AuditLog
+	// cluster takes the lock.
+	cluster func() uint64
 
 	tokens         *table[token]
 	subjectOfToken map[string]string

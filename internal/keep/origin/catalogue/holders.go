@@ -151,6 +151,9 @@ func (c *Credentials) Renew(ctx context.Context, authority *trust.Authority, cer
 		return nil, wire.Errorf(http.StatusBadRequest, "%v", err)
 	}
 	renewed := holder{Holding: trust.Holder(cert), Step: authority.Bundle.Step()}
+	if trust.IsForeign(cert, c.cluster()) {
+		return nil, wire.Foreign(renewed.Identity)
+	}
 	shown := Shown{holder: renewed, accepted: authority.Bundle.Accepts(cert), from: ActorOf(ctx).From}
 	key, err := subjectKey(originapi.Subject{Role: shown.Role, Name: shown.Name})
 	if err != nil {
@@ -179,7 +182,16 @@ func (c *Credentials) Renew(ctx context.Context, authority *trust.Authority, cer
 	case standings[0] == standingOther:
 		return nil, wire.Errorf(http.StatusForbidden, "this credential of %s is not the one on record: enrol it again with a new token", key)
 	}
+	if c.hasEnrolled(shown.Identity) { // Anybody can write what was sent, and release 6 named no cluster.
+		trust.NameCluster(cert, shown.Role, c.cluster())
+	}
 	return authority.Renew(cert)
+}
+
+func (c *Credentials) hasEnrolled(id trust.Identity) bool {
+	c.mirror.mu.RLock()
+	defer c.mirror.mu.RUnlock()
+	return c.serials.rows[id.Subject()].value == id.Serial
 }
 
 // Unrecorded gives a certificate that a handshake has accepted, if the record lacks the credential
@@ -187,6 +199,9 @@ func (c *Credentials) Renew(ctx context.Context, authority *trust.Authority, cer
 func (c *Credentials) Unrecorded(authority *trust.Authority, cert *x509.Certificate, from string) (shown Shown, lacking bool) {
 	held := holder{Holding: trust.Holder(cert), Step: min(trust.StepOf(cert), authority.Bundle.Step())}
 	shown = Shown{holder: held, accepted: true, from: from}
+	if shown.Role.IsStaff() && trust.IsForeign(cert, c.cluster()) {
+		return shown, false
+	}
 	c.mirror.mu.RLock()
 	defer c.mirror.mu.RUnlock()
 	if !c.missesCredentials(shown.Role) {

@@ -194,7 +194,7 @@ func (c *Credentials) Enrol(ctx context.Context, authority *trust.Authority, enr
 		if err != nil {
 			return err
 		}
-		issued, id, err := authority.Certify(record.Role, record.Name, enrolment.PublicKey)
+		issued, id, err := authority.Certify(c.cluster(), record.Role, record.Name, enrolment.PublicKey)
 		if err != nil {
 			return wire.Errorf(http.StatusBadRequest, "%v", err)
 		}
