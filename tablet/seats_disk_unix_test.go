@@ -108,6 +108,23 @@ func TestADamagedSeatFileCostsNoBookmarks(t *testing.T) {
 	require.Contains(t, p.get("/bookmarks"), "film")
 }
 
+func TestADamagedSeatFileLiftsNoAgeLimit(t *testing.T) {
+	b := ratedBox(t)
+	for address, pattern := range map[string]string{"10.0.0.2": "seats/*.seat", "127.0.0.1": "seat"} {
+		p := b.phone(address)
+		p.must(http.MethodPut, "/seat", `{"age_limit": 6}`)
+		b.halt()
+		require.NoError(t, os.WriteFile(b.file(pattern), nil, 0o600))
+		for range 2 {
+			b.restart()
+			require.Equal(t, http.StatusForbidden, p.opens(TitlePath("second")))
+			require.Contains(t, p.get("/seat"), `"age_limit":0`)
+		}
+		p.must(http.MethodPut, "/seat", `{"age_limit": 6}`)
+		p.begin("film", "")
+	}
+}
+
 func TestASeatOfReleaseSixOpensWhole(t *testing.T) {
 	b := newWorld(t).box()
 	p := b.screen()
@@ -140,6 +157,48 @@ func TestASeatThatCouldNotBeDeletedNeverHidesTheNext(t *testing.T) {
 	require.Equal(t, http.StatusForbidden, p.opens(TitlePath("second")))
 	require.JSONEq(t, `[]`, p.get("/bookmarks"))
 	b.file("seats/*")
+}
+
+func TestAForgottenSeatThatCouldNotBeDeletedStaysForgottenThroughARestart(t *testing.T) {
+	b := newWorld(t).box()
+	p, operator := b.screen(), b.phone("127.0.0.1")
+	for asker, path := range map[*phone]string{p: "/seat?request=a", operator: "/seats"} {
+		p.must(http.MethodPut, "/bookmarks/film", `{"seconds": 5}`)
+		mend := unreadable(t, b.spool.Path(seat.Folder))
+		require.Equal(t, http.StatusServiceUnavailable, asker.ask(http.MethodDelete, path, "").Code)
+		b.halt()
+		mend()
+		mend = unreadable(t, b.file("seats.left"))
+		b.restart()
+		require.Equal(t, http.StatusServiceUnavailable, p.ask(http.MethodGet, "/bookmarks", "").Code, "it is not known who has left")
+		mend()
+		require.JSONEq(t, `[]`, p.get("/bookmarks"))
+		left, _ := b.files()
+		require.Empty(t, left)
+
+		p.must(http.MethodPut, "/bookmarks/next", `{"seconds": 5}`)
+		b.restart()
+		require.Contains(t, p.get("/bookmarks"), "next")
+	}
+}
+
+func TestAPageThatCanKeepNoKeyKeepsItsAgeLimit(t *testing.T) {
+	b := ratedBox(t)
+	load := func(address string) *phone {
+		return &phone{box: b, address: address, prefix: "/seats/unkept-" + rand.Text()}
+	}
+	b.screen().must(http.MethodPut, "/seat", `{"age_limit": 3}`) // It is behind the same router.
+	load("10.0.0.2").must(http.MethodPut, "/seat", `{"age_limit": 6}`)
+	b.restart()
+	again := load("10.0.0.2")
+	require.Contains(t, again.get("/seat"), `"age_limit":6`)
+	require.Equal(t, http.StatusForbidden, again.opens(TitlePath("second")))
+	load("10.0.0.3").begin("second", "")
+	b.screen().begin("second", "")
+
+	again.must(http.MethodPut, "/seat", `{"age_limit": null}`)
+	b.restart()
+	again.begin("second", "")
 }
 
 func TestWhatTheDiskRefusedOfASeatIsTriedAgain(t *testing.T) {

@@ -10,4 +10,13 @@
 
 **Tests.** `TestAPageThatGetsNoCookieKeepsOneSeatAndItsAgeLimit` and `TestABrowserWithNoCookieIsNotToldThatItsAgeLimitIsSet`.
 
-**Cost.** One more request beside those that begin a film. A browser with no storage gets a new seat, and shows no limit, when the portal is loaded again.
+**Cost.** One more request beside those that begin a film.
+
+## With no storage either
+
+An independent test blocked all cookies, which blocks storage too. Each link of the portal then made a new seat, and the film rated 18 played.
+
+Such a page now begins its key with `unkept-`. A new seat with such a key takes the lowest age limit of those like it at its address, and nothing else. `TestAPageThatCanKeepNoKeyKeepsItsAgeLimit` shows it.
+To know the seat by its address would share bookmarks behind a router. `window.name` is the target of the portal's links, and the browser's cache would store what its user has forbidden.
+
+It costs such a passenger a limit that was lifted, at each load for up to two hours. Behind a router it may be another such passenger's.

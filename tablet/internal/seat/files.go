@@ -6,8 +6,11 @@ import (
 	"fmt"
 	"io/fs"
 	"log/slog"
+	"path"
 	"slices"
+	"strings"
 	"sync"
+	"time"
 
 	"velmora.example/roadside.git/tablet/internal/spool"
 )
@@ -22,6 +25,8 @@ var ErrLeft = errors.New("this seat has been given up")
 type files struct {
 	spool  *spool.Store
 	prefix string
+	// found are the names that were in its folder at the start.
+	found []string
 	// writing is shared by the saves, so that none begins once the seat has ended.
 	writing sync.RWMutex
 	ended   bool
@@ -99,10 +104,25 @@ func (f *files) deleteDoomed() (err error) {
 
 func (f *files) discard(name string) { f.spool.Discard(f.prefix + name) }
 
-// list gives those that have a suffix, oldest first.
+// list gives those that were found and have a suffix, oldest first. One whose details the disk refuses counts as new and empty.
 func (f *files) list(suffix string) ([]spool.File, error) {
-	return f.spool.ListUnder(f.prefix, suffix)
+	listed, err := f.spool.ListUnder(f.prefix, suffix)
+	_, prefix := path.Split(f.prefix)
+	for _, name := range f.found {
+		stem, begins := strings.CutPrefix(name, prefix)
+		stem, ends := strings.CutSuffix(stem, suffix)
+		if begins && ends && !slices.ContainsFunc(listed, func(file spool.File) bool { return file.Stem == stem }) {
+			listed = append(listed, spool.File{Stem: stem, FileInfo: unknownDetails{}})
+		}
+	}
+	return listed, err
 }
+
+// unknownDetails has only what a view needs.
+type unknownDetails struct{ fs.FileInfo }
+
+func (unknownDetails) Size() int64        { return 0 }
+func (unknownDetails) ModTime() time.Time { return time.Now() }
 
 // end refuses all saves from now on.
 func (f *files) end() {

@@ -19,7 +19,7 @@ func (all *Seats) Forget(s *Seat, request string) error {
 		if request != "" && all.departures.of(s.key).Request == keyOf(request) {
 			return nil
 		}
-		all.departures.note(s.key, request)
+		all.noteDeparture(s.key, request)
 		return all.passengers.where(func(other *Seat) bool { return other.key == s.key })
 	})
 }
@@ -39,7 +39,7 @@ func (all *Seats) ForgetAll() error {
 	}
 	return all.forget(func() crowd {
 		for _, s := range all.passengers {
-			all.departures.note(s.key, "")
+			all.noteDeparture(s.key, "")
 		}
 		return slices.Clone(all.passengers)
 	})

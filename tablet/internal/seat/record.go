@@ -49,6 +49,7 @@ type record struct {
 	// SeenByOrigin is Seen on the origin's clock, or 0 if the box had not heard that.
 	SeenByOrigin int64 `cbor:"7,keyasint,omitempty"`
 	HasWatched   bool  `cbor:"8,keyasint,omitempty"`
+	IsUnkept     bool  `cbor:"9,keyasint,omitempty"`
 }
 
 // seenWithin is how far the spool's word for when a passenger was last seen may be behind.
@@ -57,7 +58,7 @@ const seenWithin = 10 * time.Minute
 func (r *record) isAsGoodAs(now *record) bool {
 	isNear := func(a, b int64) bool { return max(a-b, b-a) < seenWithin.Milliseconds() }
 	return r != nil && slices.Equal(r.Addresses, now.Addresses) && r.AgeLimit == now.AgeLimit && r.Playing == now.Playing &&
-		r.HasWatched == now.HasWatched && isNear(r.Seen, now.Seen) && isNear(r.SeenByOrigin, now.SeenByOrigin)
+		r.HasWatched == now.HasWatched && r.IsUnkept == now.IsUnkept && isNear(r.Seen, now.Seen) && isNear(r.SeenByOrigin, now.SeenByOrigin)
 }
 
 func (all *Seats) recordOf(s *Seat) *record {
@@ -68,7 +69,7 @@ func (all *Seats) recordOf(s *Seat) *record {
 	silence := now.Sub(s.seen) // The date may have been set since.
 	r := &record{
 		Key: s.key, AgeLimit: s.ChosenAgeLimit(), Addresses: s.addresses, Taken: s.taken.UnixMilli(), Seen: now.Add(-silence).UnixMilli(),
-		Playing: s.isPlaying(now), HasWatched: s.hasWatched,
+		Playing: s.isPlaying(now), HasWatched: s.hasWatched, IsUnkept: s.isUnkept.Load(),
 	}
 	switch earlier := s.earlier.Load(); {
 	case s == all.Own:

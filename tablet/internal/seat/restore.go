@@ -1,6 +1,7 @@
 package seat
 
 import (
+	"errors"
 	"fmt"
 	"log/slog"
 	"slices"
@@ -23,6 +24,10 @@ func (all *Seats) Restore() error {
 	}
 	all.manifests.orphans = manifests
 	all.Own.isUnread.Store(true)
+	all.Own.files.found, err = all.cfg.Spool.Names("")
+	if err != nil {
+		return err
+	}
 	err = all.Own.Views.recall(manifests)
 	if err != nil {
 		return err
@@ -56,11 +61,10 @@ func (all *Seats) RecallPassengers() error {
 	if err != nil {
 		return fmt.Errorf("the passengers' seats can't be listed: %w: %w", spool.ErrUnavailable, err)
 	}
-	var left []departure
-	all.cfg.Spool.Recall(departuresFile, &left, "a film that has played since before its seat was forgotten may get a bookmark")
-	all.mu.Lock()
-	all.departures.latest = left
-	all.mu.Unlock()
+	err = all.recallDepartures()
+	if err != nil {
+		return err
+	}
 	all.takeUp(all.latestOf(names))
 	if all.deleteStrays() != nil {
 		all.hasStrays.Store(true)
@@ -80,6 +84,7 @@ func (all *Seats) latestOf(names []string) (seats crowd) {
 		all.mu.Lock()
 		s := all.newPassenger(text)
 		all.mu.Unlock()
+		s.files.found = names
 		s.isUnread.Store(true)
 		warnOfUnread(all.readRecord(s))
 		if s.key != (title.Hash{}) {
@@ -87,8 +92,11 @@ func (all *Seats) latestOf(names []string) (seats crowd) {
 		}
 	}
 	slices.SortStableFunc(seats, func(a, b *Seat) int { return a.taken.Compare(b.taken) })
+	all.mu.Lock()
+	defer all.mu.Unlock()
 	return seats.where(func(s *Seat) bool {
-		return time.Since(s.seen) < LeftAfter && !slices.ContainsFunc(seats, func(later *Seat) bool { return later.key == s.key && later.taken.After(s.taken) })
+		isReplaced := slices.ContainsFunc(seats, func(later *Seat) bool { return later.key == s.key && later.taken.After(s.taken) })
+		return time.Since(s.seen) < LeftAfter && !isReplaced && !all.departures.haveEnded(s)
 	})
 }
 
@@ -131,8 +139,9 @@ func (all *Seats) readRecord(s *Seat) error {
 		return nil
 	}
 	saved := new(record)
-	err := s.files.recall(recordFile, saved, "the age limit that a passenger chose is lost")
-	if err != nil {
+	err := s.files.load(recordFile, saved)
+	isDamaged := errors.Is(err, spool.ErrDamaged)
+	if err != nil && !spool.IsLost(err) {
 		return fmt.Errorf("the seat's age limit is not known: %w", err)
 	}
 	s.age.choosing.Lock()
@@ -144,6 +153,11 @@ func (all *Seats) readRecord(s *Seat) error {
 	}
 	s.saved = saved
 	s.age.chosen.Store(saved.AgeLimit)
+	s.isUnkept.Store(saved.IsUnkept)
+	if isDamaged {
+		slog.Warn("a seat's age limit is lost, so it is 0 until one is chosen on the page or by PUT /seat", "error", err)
+		s.age.chosen.Store(new(0))
+	}
 	if s != all.Own && saved.Key == (title.Hash{}) { // Its name says who was there, and when at the least.
 		s.saved, saved = nil, &record{Seen: s.taken.UnixMilli()}
 	}

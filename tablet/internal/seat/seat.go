@@ -73,6 +73,8 @@ type Seat struct {
 	earlier atomic.Pointer[record]
 	// wasAsked is set by this run's first request. isAbandoned says that the passenger had left.
 	wasAsked, isAbandoned atomic.Bool
+	// isUnkept is set by Inherit.
+	isUnkept atomic.Bool
 }
 
 // start tries again each save of the bookmarks that fails.

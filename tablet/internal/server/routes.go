@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"net/http"
 	"strings"
 	"time"
@@ -181,12 +182,10 @@ func (s *Server) passengersSeat(w http.ResponseWriter, r *http.Request, who aske
 	}
 	if e.access == ownOrNew {
 		own, err = seats.Take(who.key, who.address)
-		return own, Refuse(w, err)
+	} else if own == nil {
+		own = seats.Vacant(who.key)
 	}
-	if own == nil {
-		return seats.Vacant(who.key), nil
-	}
-	return own, nil
+	return own, Refuse(w, cmp.Or(err, seats.Inherit(own, who.key, who.address)))
 }
 
 // These are requests a second, and at once.
