@@ -1,12 +1,16 @@
 package tablet
 
 import (
+	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"slices"
 	"testing"
 
+	"github.com/chromedp/chromedp"
 	"github.com/stretchr/testify/require"
+
+	"velmora.example/roadside.git/internal/api/wire"
 )
 
 func TestNoProxysCallerIsTheOperator(t *testing.T) {
@@ -49,6 +53,35 @@ func TestNoProxysCallerIsTheOperator(t *testing.T) {
 	got := b.phone("127.0.0.1").ask(http.MethodGet, "/bookmarks", "", "Referer", "http://"+page+"/", asBrowser[0], asBrowser[1])
 	require.Equal(t, http.StatusForbidden, got.Code)
 	require.Contains(t, got.Body.String(), "X-Forwarded-For")
+}
+
+func TestATypedAddressIsTheOperatorsOnlyOnceTheBrowserHasSaidWhereItIs(t *testing.T) {
+	own := newWorld(t).box().phone("127.0.0.1")
+	own.must(http.MethodPut, "/bookmarks/private", `{"seconds": 5}`)
+	for _, fetched := range []string{"none", ""} { // Over plain HTTP a browser says nothing.
+		typed := append([]string{"Accept", "text/html,*/*", "Sec-Fetch-Site", fetched}, asBrowser...)
+		for _, path := range []string{"/bookmarks", "/metrics"} {
+			got := own.ask(http.MethodGet, path, "", typed...)
+			require.Equal(t, http.StatusForbidden, got.Code, path)
+			require.Contains(t, got.Body.String(), `<a href="">`)
+		}
+		require.Equal(t, http.StatusOK, own.ask(http.MethodGet, "/", "", typed...).Code)
+	}
+}
+
+func TestABrowserThatTypesAnAddressGetsItOnlyWithNoProxy(t *testing.T) {
+	s := boardBus(t)
+	for proxied, want := range map[bool]string{false: "# HELP", true: "X-Forwarded-For"} {
+		s.site.handler.Store(wire.Handler(func(w http.ResponseWriter, r *http.Request) error {
+			if proxied {
+				r.Host = "127.0.0.2:7480"
+			}
+			s.r.Handler().ServeHTTP(w, r)
+			return nil
+		}))
+		s.Do(chromedp.Navigate("about:blank"), chromedp.Navigate(s.site.url+"/metrics"))
+		s.WaitThroughLoads(fmt.Sprintf(`document.body?.innerText.includes(%q)`, want))
+	}
 }
 
 func TestAPageThatWouldGetNoScriptsIsNotLoadedAhead(t *testing.T) {

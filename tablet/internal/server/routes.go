@@ -127,6 +127,8 @@ func (s *Server) admitting(e endpoint, isOperators door) wire.Handler {
 		switch {
 		case err != nil:
 			return err
+		case who.isOperator && e.access != anybody && isTyped(r):
+			return askAgain(w, r)
 		case who.isOperator:
 			return s.serveAt(w, r, e, s.cfg.Seats.Own)
 		case e.access == operatorOnly:
