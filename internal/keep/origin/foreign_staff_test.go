@@ -12,7 +12,6 @@ import (
 	"velmora.example/roadside.git/internal/api/originapi"
 	"velmora.example/roadside.git/internal/api/trust"
 	"velmora.example/roadside.git/internal/api/wire"
-	"velmora.example/roadside.git/internal/base/known"
 	"velmora.example/roadside.git/internal/keep/origin/origintest"
 )
 
@@ -102,18 +101,5 @@ func TestPeoplesCredentialsOutlastARestoreThatLacksThem(t *testing.T) {
 			require.NoError(t, err)
 			require.NoError(t, p.renew(t.Context(), c))
 		}
-	})
-}
-
-// It looks the same as one from "credentials issue", or as one whose record a restore has lost.
-func TestKnownIssueAnOperatorWhomReleaseSixEnrolledAtAnotherClusterIsLetIn(t *testing.T) {
-	origintest.InVirtualTime(t, func(t *testing.T) {
-		c := origintest.Start(t, 1, nil)
-		publishSmall(c, 1, "film")
-		var ana person
-		atAPilot(t, c, func() { ana = enrolPerson(t, c, trust.RoleOperator, "ana") })
-		ana.unname(t, c)
-		_, err := ana.client(t, c).Withdraw(t.Context(), "film")
-		known.Bug(t, err != nil, "she has withdrawn a film of the cluster in service")
 	})
 }

@@ -11,6 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"velmora.example/roadside.git/internal/api/trust"
 	"velmora.example/roadside.git/internal/base/known"
 	"velmora.example/roadside.git/internal/keep/backup"
 	"velmora.example/roadside.git/internal/keep/origin"
@@ -110,4 +111,17 @@ func TestKnownIssueAManifestOnAnAbsentNodeHoldsUpTheCatalogue(t *testing.T) {
 	known.Bug(t, listed, "no title is listed: %v", list())
 	c.Start(2)
 	c.Await(list)
+}
+
+// It looks the same as one from "credentials issue", or as one whose record a restore has lost.
+func TestKnownIssueAnOperatorWhomReleaseSixEnrolledAtAnotherClusterIsLetIn(t *testing.T) {
+	origintest.InVirtualTime(t, func(t *testing.T) {
+		c := origintest.Start(t, 1, nil)
+		publishSmall(c, 1, "film")
+		var ana person
+		atAPilot(t, c, func() { ana = enrolPerson(t, c, trust.RoleOperator, "ana") })
+		ana.unname(t, c)
+		_, err := ana.client(t, c).Withdraw(t.Context(), "film")
+		known.Bug(t, err != nil, "she has withdrawn a film of the cluster in service")
+	})
 }
