@@ -21,7 +21,8 @@ Only the last was built. The others fail on paper.
 - The file is read back in pieces of 64 kB, each checked against a fingerprint that was taken from memory.
 - The port's keeper has a copy of each chunk that ffmpeg is being sent, which no bound covered. It is now given the file in place of that, and keeps nothing once the whole chunk is in the socket. After a restart, its copies are read only as each gets room.
 - Chunks of up to 256 kB take no room. Otherwise a player could wait for its sound while it holds the picture that others wait for.
-- A seat with six chunks gets more only from memory that nobody needs, so one passenger can't fill the disk.
+- A seat with six chunks and 128 MiB gets more only from memory that nobody needs, so one passenger can't fill the disk. [Six alone were too few](bugs/dubs-wait-for-their-own-seat.md).
+- An answer of several chunks may take its next from a further 64 MiB, ahead of those who wait.
 
 ## What is left
 

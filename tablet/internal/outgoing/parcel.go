@@ -30,6 +30,8 @@ type Parcel struct {
 	owner any
 	// filled is nil while it is empty.
 	filled *content
+	// hasBegun is set from its first chunk on.
+	hasBegun bool
 
 	// The room guards these. size is 0 without room, and content nil unless that holds a chunk which can be moved.
 	size    int64
@@ -42,6 +44,7 @@ func (r *Room) Parcel(owner any) *Parcel { return &Parcel{room: r, owner: owner}
 // Fill takes bytes that will not change, and that the caller no longer uses. They go to reuse once they are not needed.
 // moved is shown their file, if they get one before Empty.
 func (p *Parcel) Fill(b []byte, reuse func([]byte), moved func(*os.File)) *io.SectionReader {
+	p.hasBegun = true
 	p.filled = &content{bytes: b, size: int64(len(b)), reuse: reuse, moved: moved}
 	p.room.change(func() {
 		if p.size > 0 {

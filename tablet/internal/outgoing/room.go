@@ -18,8 +18,10 @@ const (
 	Memory = 256 << 20
 	// small chunks, such as those of sound, take no room: a player that waited for one would not read its picture.
 	small = 256 << 10
-	// An owner with ownShare chunks gets more only from memory that nobody needs. ffmpeg has two of each track open.
+	// An owner with ownShare chunks, and half a room's bytes, gets more only from memory that nobody needs. ffmpeg has two of each track open.
 	ownShare = 6
+	// Answers that have sent a chunk may pass the capacity by one part in so many for their next, since a wait would cut them.
+	begunShare = 4
 	// retryAfter is the pause after a chunk could not be moved.
 	retryAfter = time.Second
 )
@@ -35,10 +37,12 @@ type Room struct {
 	// inMemory has the parcels that take room, oldest first. used is their bytes, and onDisk those of the others.
 	inMemory     []*Parcel
 	used, onDisk int64
-	owned        map[any]int
+	owned        map[any]holding
 	waiting      []*wait
 	isMoving     bool
 }
+
+type holding struct{ chunks, bytes int64 }
 
 type wait struct {
 	parcel *Parcel
@@ -48,7 +52,7 @@ type wait struct {
 
 // NewRoom moves chunks to nameless files in a folder, unless that is empty.
 func NewRoom(capacity int64, folder string) *Room {
-	return &Room{capacity: capacity, folder: folder, owned: map[any]int{}, warning: rate.Sometimes{Interval: time.Minute}}
+	return &Room{capacity: capacity, folder: folder, owned: map[any]holding{}, warning: rate.Sometimes{Interval: time.Minute}}
 }
 
 // Usage gives the bytes in memory and in files, and the number of requests that wait.
@@ -68,7 +72,8 @@ func (p *Parcel) TryRoom(size int64) bool {
 	}
 	r.free(p)
 	r.admit()
-	if r.next() != nil || !r.mayAsk(p, size) || !r.fits(size) {
+	goesOn := p.hasBegun && r.used+size <= r.capacity+r.capacity/begunShare
+	if !goesOn && (r.next() != nil || !r.mayAsk(p, size) || !r.fits(size)) {
 		return false
 	}
 	r.give(p, size)
@@ -108,7 +113,8 @@ func (r *Room) change(do func()) {
 func (r *Room) fits(size int64) bool { return r.used == 0 || r.used+size <= r.capacity }
 
 func (r *Room) mayAsk(p *Parcel, size int64) bool {
-	return r.owned[p.owner] < ownShare || r.used+r.onDisk+size <= r.capacity
+	own := r.owned[p.owner]
+	return own.chunks < ownShare || own.bytes+size <= r.capacity/2 || r.used+r.onDisk+size <= r.capacity
 }
 
 // next gives the request whose turn it is, or nil.
@@ -136,7 +142,7 @@ func (r *Room) give(p *Parcel, size int64) {
 	p.size = size
 	r.inMemory = append(r.inMemory, p)
 	r.used += size
-	r.owned[p.owner]++
+	r.own(p.owner, 1, size)
 }
 
 func (r *Room) free(p *Parcel) {
@@ -146,10 +152,15 @@ func (r *Room) free(p *Parcel) {
 	if !r.leaveMemory(p) {
 		r.onDisk -= p.size
 	}
+	r.own(p.owner, -1, -p.size)
 	p.size, p.content = 0, nil
-	r.owned[p.owner]--
-	if r.owned[p.owner] == 0 {
-		delete(r.owned, p.owner)
+}
+
+func (r *Room) own(owner any, chunks, bytes int64) {
+	had := r.owned[owner]
+	r.owned[owner] = holding{had.chunks + chunks, had.bytes + bytes}
+	if r.owned[owner].chunks == 0 {
+		delete(r.owned, owner)
 	}
 }
 

@@ -148,3 +148,43 @@ func TestNoByteThatTheDiskHasChangedIsSent(t *testing.T) {
 	require.ErrorIs(t, err, title.ErrWrongBytes)
 	require.True(t, bytes.Equal(chunkOf(0)[:pieceBytes], got))
 }
+
+func TestAPlayerWithManySoundsOpenDoesNotWaitForItself(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		room := NewRoom(64*chunkSize, t.TempDir())
+		take := func(owner int) *Parcel {
+			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+			defer cancel()
+			p := room.Parcel(owner)
+			require.NoError(t, p.AwaitRoom(ctx, chunkSize))
+			fill(p, 0, ignore)
+			return p
+		}
+		for paused := range 64 {
+			defer take(1 + paused).Empty()
+		}
+		for range 18 {
+			defer take(0).Empty()
+		}
+	})
+}
+
+func TestAnAnswerOfSeveralChunksGoesOnWhileOthersWait(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		room := NewRoom(4*chunkSize, "")
+		begun := room.Parcel(0)
+		require.True(t, begun.TryRoom(chunkSize))
+		fill(begun, 0, ignore)
+		for paused := range 5 {
+			go func() { _ = room.Parcel(1+paused).AwaitRoom(t.Context(), chunkSize) }()
+		}
+		for range 3 {
+			synctest.Wait()
+			begun.Empty()
+			require.True(t, begun.TryRoom(chunkSize))
+			fill(begun, 0, ignore)
+		}
+		inMemory, _, _ := room.Usage()
+		require.EqualValues(t, 5*chunkSize, inMemory)
+	})
+}
