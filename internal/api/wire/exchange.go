@@ -35,7 +35,7 @@ func (l Limits) seatRequests(room *room, next http.Handler) http.Handler {
 		switch {
 		case room.take(&e.seat, least):
 			waits := l.turnstile != nil && !caller.Role.IsStaff() // Staff are few.
-			if waits && !l.awaitTurn(c, requestRank(caller.Role, isFirst), "request") {
+			if waits && !l.awaitTurn(c, requestRank(caller.Role, isFirst, r.URL.Path == l.StartPath), "request") {
 				return ErrOverloaded
 			}
 			next.ServeHTTP(e, e.watch(r))

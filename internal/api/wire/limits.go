@@ -25,6 +25,8 @@ type Limits struct {
 	// Claim, if set, has handshakes and requests wait for the processor by their callers' roles. It gives the one that
 	// a TLS hello claims.
 	Claim func(hello []byte) trust.Role
+	// StartPath goes with Claim. It is that of the request with which a view begins.
+	StartPath string
 	// Handshakes, if set in place of Claim, is the gate that a TLS handshake passes. A turn lasts from the client's
 	// whole hello to the server's answer, so a slow client holds none.
 	Handshakes *Gate

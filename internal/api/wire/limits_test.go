@@ -410,12 +410,12 @@ func TestAnIdleConnectionIsClosed(t *testing.T) {
 
 func TestEachStepOfACallerWaitsForATurnOfItsRank(t *testing.T) {
 	for role, want := range map[trust.Role][]rank{
-		trust.RoleTablet:   {tabletHandshake, tabletRequest, tabletRequest, tabletRequest},
-		trust.RoleAP:       {siteHandshake, siteLetIn, siteLetIn, siteRequest},
+		trust.RoleTablet:   {tabletHandshake, tabletRequest, tabletRequest, tabletRequest, tabletStart},
+		trust.RoleAP:       {siteHandshake, siteLetIn, siteLetIn, siteRequest, siteRequest},
 		trust.RoleOperator: {staffHandshake, staffHandshake},
 	} {
 		limits, turns := testLimits, newTurnstile()
-		limits.Claim, limits.turnstile = func([]byte) trust.Role { return role }, turns
+		limits.Claim, limits.StartPath, limits.turnstile = func([]byte) trust.Role { return role }, "/start", turns
 		withRig(t, limits, func(r *rig) {
 			credential, err := r.authority.Issue(role, "caller")
 			require.NoError(t, err)
@@ -424,8 +424,8 @@ func TestEachStepOfACallerWaitsForATurnOfItsRank(t *testing.T) {
 			go func() {
 				answers := bufio.NewReader(caller)
 				_ = caller.Handshake() // A failure shows in the first answer.
-				for range 2 {
-					go fmt.Fprint(caller, "GET / HTTP/1.1\r\nHost: origin\r\n\r\n")
+				for _, path := range []string{"/start", "/", "/start"} {
+					go fmt.Fprint(caller, "GET "+path+" HTTP/1.1\r\nHost: origin\r\n\r\n")
 					answer, err := http.ReadResponse(answers, nil)
 					if err != nil || answer.Body.Close() != nil {
 						return

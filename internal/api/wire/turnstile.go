@@ -12,7 +12,7 @@ import (
 // A rank is a kind of work. Each goes ahead of those below it.
 type rank int
 
-// A site brings many tablets' look-ups on one connection. A caller that has been let in ends its work before another begins.
+// A site brings many tablets' look-ups on one connection. A handshake or a view that has begun goes on before another begins.
 const (
 	nodeHandshake rank = iota
 	staffHandshake
@@ -21,6 +21,8 @@ const (
 	siteHandshake
 	siteRequest
 	tabletRequest
+	// tabletStart is a request that begins a view, on a kept connection.
+	tabletStart
 	tabletHandshake
 	ranks
 )
@@ -37,8 +39,10 @@ func handshakeRank(claimed trust.Role) rank {
 	return tabletHandshake
 }
 
-func requestRank(device trust.Role, isFirst bool) rank {
+func requestRank(device trust.Role, isFirst, startsView bool) rank {
 	switch {
+	case device != trust.RoleAP && startsView && !isFirst:
+		return tabletStart
 	case device != trust.RoleAP:
 		return tabletRequest
 	case isFirst:
@@ -49,8 +53,10 @@ func requestRank(device trust.Role, isFirst bool) rank {
 
 // next gives the rank of a handshake's second half.
 func (r rank) next() rank {
-	if r == siteHandshake || r == tabletHandshake {
-		return r - 1
+	if r == siteHandshake {
+		return siteLetIn
+	} else if r == tabletHandshake {
+		return tabletRequest
 	}
 	return r
 }
@@ -153,8 +159,7 @@ func (t *turnstile) start() (stop func(), err error) {
 
 // run gives out turns until ctx ends, and then refuses all. Each round lasts for one call of catchUp.
 func (t *turnstile) run(ctx context.Context, catchUp func()) {
-	cores := runtime.GOMAXPROCS(0)
-	turns := leastTurns * cores
+	turns := leastTurns * runtime.GOMAXPROCS(0)
 	for {
 		select {
 		case <-ctx.Done():
@@ -162,7 +167,7 @@ func (t *turnstile) run(ctx context.Context, catchUp func()) {
 			return
 		case <-t.spent:
 		}
-		began := time.Now()
+		began, cores := time.Now(), runtime.GOMAXPROCS(0) // That follows a container's limit.
 		catchUp()
 		if took := time.Since(began); took > longestRound {
 			turns = max(int(time.Duration(turns)*longestRound/took), leastTurns*cores)

@@ -78,7 +78,7 @@ func (p *processor) offer(length time.Duration, perSecond map[rank]int) {
 
 func TestTenTimesTheWorkCostsOnlyTheExcess(t *testing.T) {
 	withProcessor(t, 0, func(p *processor) {
-		p.offer(5*time.Second, map[rank]int{nodeHandshake: 1, staffHandshake: 2, siteLetIn: 10, siteHandshake: 100, siteRequest: 200, tabletRequest: 200, tabletHandshake: 9500})
+		p.offer(5*time.Second, map[rank]int{nodeHandshake: 1, staffHandshake: 2, siteLetIn: 10, siteHandshake: 100, siteRequest: 200, tabletRequest: 100, tabletStart: 100, tabletHandshake: 9500})
 		defer p.mu.Unlock()
 		require.InEpsilon(t, 5000, len(slices.Concat(p.waits[:]...)), 0.02)
 		require.Less(t, p.longest, 2*longestRound)

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sync"
 
+	"velmora.example/roadside.git/internal/api/originapi"
 	"velmora.example/roadside.git/internal/api/wire"
 )
 
@@ -47,7 +48,7 @@ func newGates(c *Config, shed func(work string)) gates {
 func (n *Node) limits() wire.Limits {
 	limits := wire.ServerLimits()
 	limits.Memory = n.config.RequestMemory
-	limits.Claim = n.credential.Claim
+	limits.Claim, limits.StartPath = n.credential.Claim, originapi.PathLookup
 	limits.Shed = n.shed
 	limits.TurnedAway = n.turnedAway.add
 	limits.Full = func() { n.turnedAway.add(AnyHost) }

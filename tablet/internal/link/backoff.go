@@ -19,8 +19,8 @@ const (
 	LookupRetry = 200 * time.Millisecond
 	// longestRetry is that after many. It is short beside a contact, and a site bounds what it asks of the origin.
 	longestRetry = 1500 * time.Millisecond
-	// longestRest is the same for a look-up over cellular, at an origin that has no time for it.
-	longestRest = 12 * time.Second
+	// longestRest is the same for a look-up over cellular, at an origin that has no time for it. So no tablet is still resting 10 s after an overload.
+	longestRest = 8 * time.Second
 	// abandonAfter is how long a look-up that hangs can hold others up.
 	abandonAfter = 20 * time.Second
 	// forgetAfter is how long a path's failures count.
