@@ -272,7 +272,7 @@ An access point passes guides up its stream. One that has had no stream for a mi
 
 | at an origin node | limit |
 | --- | --- |
-| TLS handshakes being computed | one for each core. Other nodes' have a queue of their own |
+| TLS handshakes, and devices' requests | [as many as the processor gets through](turnstile.md) |
 | objects being read and hashed for clients | 4 for each core, or 32 with `--s3` |
 | lookups, enrolments and readiness checks waiting for etcd | 256 |
 | renewals of credentials | 32 |

@@ -53,12 +53,14 @@ func requestRank(device trust.Role, isFirst, startsView bool) rank {
 
 // next gives the rank of a handshake's second half.
 func (r rank) next() rank {
-	if r == siteHandshake {
+	switch r {
+	case siteHandshake:
 		return siteLetIn
-	} else if r == tabletHandshake {
+	case tabletHandshake:
 		return tabletRequest
+	default:
+		return r
 	}
-	return r
 }
 
 const (
