@@ -66,9 +66,11 @@ func (h *Holder) HandBack(ctx context.Context, to Server, theirs withheld.Versio
 	h.mu.RLock()
 	era, state := h.list.Version().Era, h.state
 	h.mu.RUnlock()
-	err := h.showFork(ctx, to, theirs)
-	if err != nil {
-		return err
+	if h.Compare(theirs) == withheld.Forked {
+		err := h.ShowBranches(ctx, to.Return)
+		if err != nil {
+			return err
+		}
 	}
 	for later := h.laterThan(theirs); len(later) > 0; {
 		batch := batchOf(later)
@@ -82,7 +84,7 @@ func (h *Holder) HandBack(ctx context.Context, to Server, theirs withheld.Versio
 	if begun == nil || begun.era != era {
 		begun = &unfinishedReturn{era, map[*withheld.Part]bool{}}
 	}
-	err = h.handBackOwed(ctx, to, begun.sent)
+	err := h.handBackOwed(ctx, to, begun.sent)
 	if err == nil && era > trust.FirstEra && !state.Lost && state.FoundIn != era {
 		err = to.Return(ctx, originapi.Return{Completes: era})
 	}
@@ -110,15 +112,12 @@ func (h *Holder) branches() (rivals, own originapi.Parts) {
 	return batchOf(signedOf(h.list.Rivals(keysOf(h.config.Bundle)))), batchOf(h.accepted(h.list.Branch()))
 }
 
-// showFork sends both branches, since either may be the server's.
-func (h *Holder) showFork(ctx context.Context, to Server, theirs withheld.Version) (err error) {
-	if h.Compare(theirs) != withheld.Forked {
-		return nil
-	}
+// ShowBranches sends the list's latest parts and its rivals, since either may be of the receiver's branch.
+func (h *Holder) ShowBranches(ctx context.Context, send func(context.Context, originapi.Return) error) (err error) {
 	rivals, own := h.branches()
 	for _, parts := range []originapi.Parts{own, rivals} {
 		if err == nil && len(parts) > 0 {
-			err = to.Return(ctx, originapi.Return{Parts: parts})
+			err = send(ctx, originapi.Return{Parts: parts})
 		}
 	}
 	return err

@@ -120,6 +120,23 @@ func (l *ownList) forPeer(_ *http.Request, has withheld.Version) (originapi.Part
 	return l.After(has), nil
 }
 
+// showVoters hands each voter the list as a device would, since they ask no node that only serves. It returns when ctx ends.
+func (l *ownList) showVoters(ctx context.Context) {
+	var shown sync.Map
+	keepAsking(ctx, l.group, func(ctx context.Context, voter peer.Peer) {
+		if _, isShown := shown.Load(voter); isShown {
+			return
+		}
+		err := l.ShowBranches(ctx, func(ctx context.Context, parts originapi.Return) error {
+			_, err := peer.Call[struct{}](ctx, l.group, voter, originapi.PathReturn, parts)
+			return err
+		})
+		if err == nil {
+			shown.Store(voter, true)
+		}
+	})
+}
+
 // keepAsking calls ask for each other node again and again, until ctx ends. No node waits for another.
 func keepAsking(ctx context.Context, group peer.Group, ask func(context.Context, peer.Peer)) {
 	var all sync.WaitGroup

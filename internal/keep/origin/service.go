@@ -92,6 +92,9 @@ func (n *Node) serve(ctx context.Context, etcd *clientv3.Client) error {
 	if errors.Is(err, errRolledBack) { // The node stays up to say why, and to show the others.
 		n.listFault.Store(new("stopped: " + err.Error()))
 		n.config.Log.Error("stopped", "cause", err)
+		if n.borrower != nil {
+			n.list.showVoters(life)
+		}
 		<-life.Done()
 		return nil
 	}
