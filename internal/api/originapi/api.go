@@ -81,9 +81,10 @@ type Title struct {
 	Changes uint64 `json:"changes"`
 	// Stamps are the origin's own note of the last change of each term. An earlier release left none.
 	Stamps *withheld.Stamps `json:"-" cbor:",omitempty"`
-	// Recalls and Debut are as in a withheld.Title.
-	Debut   withheld.Stamp  `json:"-" cbor:",omitzero"`
-	Recalls []withheld.Word `json:"-" cbor:",omitempty"`
+	// WithdrawalAt, Debut and Recalls are as in a withheld.Title.
+	WithdrawalAt int64           `json:"-" cbor:",omitempty"`
+	Debut        withheld.Stamp  `json:"-" cbor:",omitzero"`
+	Recalls      []withheld.Word `json:"-" cbor:",omitempty"`
 }
 
 // ForecastInUse gives the operator's forecast, or else the publisher's.

@@ -106,6 +106,8 @@ type Entry struct {
 	Kept []chunk.TrackID `cbor:"12,keyasint,omitempty"`
 	// Dropped is the revision of the latest purge that a horizon stands for.
 	Dropped int64 `cbor:"14,keyasint,omitempty"`
+	// At is the time of a Credential's or a Withdrawal's change, in Unix milliseconds. It is 0 if unknown.
+	At int64 `cbor:"15,keyasint,omitempty"`
 }
 
 // Forever is the era up to which a version's purge holds: no restore brings the version back.

@@ -52,9 +52,10 @@ type Lost struct {
 func LatestOf(entries []Entry) Lost {
 	lost := Lost{Latest: map[Key]Entry{}, recalls: map[chunk.TrackID][]Word{}}
 	for _, e := range entries {
-		if other, isListed := lost.Latest[e.Key]; !isListed || other.Since.Less(e.Since) {
-			lost.Latest[e.Key] = e
+		if other, isListed := lost.Latest[e.Key]; isListed {
+			e = other.Joined(e)
 		}
+		lost.Latest[e.Key] = e
 	}
 	for _, e := range lost.Latest {
 		if e.Kind == Recall && e.Subject != "" {
@@ -112,8 +113,18 @@ func (t Title) Merged(lost Lost) Title {
 			recall(Word{Since: e.Since, Ref: e.Ref})
 		}
 	}
-	switch e := word(Withdrawal); {
-	case !isNews(&t.Withdrawal, e):
+	return t.withWithdrawal(word(Withdrawal))
+}
+
+// withWithdrawal takes in a lost withdrawal, or the lifting of one.
+func (t Title) withWithdrawal(lost Entry) Title {
+	ours := Entry{Since: t.Withdrawal.Since, At: t.WithdrawalAt, Ref: t.Withdrawal.Ref, Withdrawn: t.isTakenDown()}
+	if ours.Covers(lost) {
+		return t
+	}
+	e := ours.Joined(lost)
+	t.Withdrawal, t.WithdrawalAt = Word{Since: e.Since, Ref: e.Ref}, e.At
+	switch {
 	case e.Withdrawn:
 		t = t.Held(HoldWithdrawn)
 		t.Withdrawn = true

@@ -156,7 +156,7 @@ func (l *List) hasNews(p *Part, counts func(Entry) bool) bool {
 	for i := range p.Entries {
 		next := held{&p.Entries[i], p}
 		old, isHeld := l.entries[next.slot()]
-		isSame := isHeld && old.Since == next.Since && old.Serial == next.Serial
+		isSame := isHeld && old.Since == next.Since && old.At == next.At && old.Serial == next.Serial
 		if counts(*next.Entry) && !isSame && l.admits(next) {
 			return true
 		}
@@ -233,9 +233,9 @@ func (l *List) admits(next held) bool {
 	case next.Kind != Purge && old.part.To.Era == next.part.To.Era:
 		return old.Revision <= next.Revision
 	case old.part.To.Era > next.part.To.Era:
-		return old.Since.Less(next.Since)
+		return !old.Covers(*next.Entry)
 	}
-	return !next.Since.Less(old.Since)
+	return next.Covers(*old.Entry)
 }
 
 func (l *List) putAll(p *Part) {

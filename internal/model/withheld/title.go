@@ -28,6 +28,8 @@ type Title struct {
 	// Hold is set while a hand-back keeps it withdrawn.
 	Hold Hold
 	Stamps
+	// WithdrawalAt is the At of the Withdrawal.
+	WithdrawalAt int64
 	// Recalls has the last Recall of each restored era, so that none hides another which a restore has lost. That of the first
 	// era is among the Stamps, where 4616f6b5 kept any.
 	Recalls []Word
@@ -122,7 +124,7 @@ func (t Title) Entries() (entries []Entry) {
 			entries = append(entries, e)
 		}
 	}
-	add(Withdrawal, t.Withdrawal, Entry{Withdrawn: t.isTakenDown()})
+	add(Withdrawal, t.Withdrawal, Entry{Withdrawn: t.isTakenDown(), At: t.WithdrawalAt})
 	add(StartDate, t.Start, Entry{From: t.From})
 	add(EndDate, t.End, Entry{Until: t.Until})
 	add(Recall, t.Recall, Entry{})

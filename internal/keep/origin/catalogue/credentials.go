@@ -4,6 +4,7 @@ import (
 	"context"
 	"net/http"
 	"slices"
+	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
@@ -31,9 +32,17 @@ type Credentials struct {
 	// endedAt has the step of the keys at which each row of ended was written. An earlier release kept none.
 	endedAt *table[trust.Step]
 	// since has the time of each row of serials. Unlike the row's revision, it outlives a restore.
-	since        *table[trust.ListVersion]
+	since *table[trust.ListVersion]
+	// times has the clock's time of each row of ended.
+	times        *table[timedStamp]
 	keySteps     *table[trust.Step]
 	restorations *table[restoration]
+}
+
+// A timedStamp has an entry's At. An earlier release changes the entry and not this row, which then speaks of another stamp.
+type timedStamp struct {
+	Since withheld.Stamp `cbor:"1,keyasint"`
+	At    int64          `cbor:"2,keyasint"`
 }
 
 func newCredentials(m *mirror, log *AuditLog, revocations *trust.Revocations) *Credentials {
@@ -53,6 +62,7 @@ func newCredentials(m *mirror, log *AuditLog, revocations *trust.Revocations) *C
 	c.ended = mirrored[string](m, "ended", nil)
 	c.endedAt = mirrored[trust.Step](m, "endedat", nil)
 	c.since = mirrored[trust.ListVersion](m, "since", nil)
+	c.times = mirrored[timedStamp](m, "sincetime", nil)
 	c.keySteps = mirrored[trust.Step](m, "keys", nil)
 	c.restorations = mirrored[restoration](m, "restoration", nil)
 	return c
@@ -90,7 +100,7 @@ func (c *Credentials) revoke(ctx context.Context, authority *trust.Authority, su
 		tried := false
 		err = c.mirror.Update(ctx, func() error {
 			c.mirror.mu.RLock()
-			ended, sameToken := c.end(authority, key, "", c.mirror.now()), c.tokens.unchanged(key)
+			ended, sameToken := c.end(authority, c.nextEntry(key, "", c.mirror.now())), c.tokens.unchanged(key)
 			conditions := []clientv3.Cmp{c.serials.unchanged(key), c.runs.unchanged(key)}
 			_, hasToken := c.tokens.rows[key]
 			c.mirror.mu.RUnlock()
@@ -126,12 +136,23 @@ func (c *Credentials) knows(authority *trust.Authority, subject originapi.Subjec
 func (c *Credentials) RevocationKey(id trust.Identity) string { return c.ended.prefix + id.Subject() }
 
 // writesToEnd is how many end gives.
-const writesToEnd = 4
+const writesToEnd = 5
 
 // end gives the writes that end all of a subject's credentials but one. It needs the lock.
-func (c *Credentials) end(authority *trust.Authority, subject, serial string, since trust.ListVersion) []clientv3.Op {
+func (c *Credentials) end(authority *trust.Authority, e withheld.Entry) []clientv3.Op {
 	step := max(authority.Bundle.Step(), c.keySteps.rows[keyStepName].value)
-	return []clientv3.Op{c.serials.put(subject, serial), c.since.put(subject, since), c.ended.put(subject, serial), c.endedAt.put(subject, step)}
+	return []clientv3.Op{
+		c.serials.put(e.Subject, e.Serial), c.ended.put(e.Subject, e.Serial), c.endedAt.put(e.Subject, step),
+		c.since.put(e.Subject, trust.ListVersion{Era: e.Since.Era, Revision: e.Since.Count}), c.times.put(e.Subject, timedStamp{e.Since, e.At}),
+	}
+}
+
+// nextEntry gives that of a change which is being made. It needs the lock.
+func (c *Credentials) nextEntry(subject, serial string, now trust.ListVersion) withheld.Entry {
+	return withheld.Entry{
+		Key: withheld.Key{Kind: withheld.Credential, Subject: subject}, Serial: serial,
+		Since: withheld.Stamp{Era: now.Era, Count: now.Revision}, At: withheld.NextAt(c.times.rows[subject].value.At, time.Now()),
+	}
 }
 
 // isShut reports a subject that has no good credential. It needs the lock.
@@ -143,10 +164,14 @@ func (c *Credentials) isShut(subject string) bool {
 // credentialEntry needs the lock.
 func (c *Credentials) credentialEntry(subject string) withheld.Entry {
 	since := c.since.rows[subject].value
-	return withheld.Entry{
+	e := withheld.Entry{
 		Key:    withheld.Key{Kind: withheld.Credential, Subject: subject},
 		Serial: c.ended.rows[subject].value, Since: withheld.Stamp{Era: since.Era, Count: since.Revision},
 	}
+	if timed := c.times.rows[subject].value; timed.Since == e.Since {
+		e.At = timed.At
+	}
+	return e
 }
 
 // prunable reports whether a subject's entry may ever leave the list. Only tablets are numerous enough to need
@@ -219,26 +244,29 @@ type reinstatement struct {
 func (c *Credentials) reinstatementOf(authority *trust.Authority, entries []withheld.Entry, onlyUnknown bool) (r reinstatement) {
 	c.mirror.mu.RLock()
 	defer c.mirror.mu.RUnlock()
-	end := func(subject, serial string, since trust.ListVersion) {
-		r.ops = append(r.ops, c.end(authority, subject, serial, since)...)
-		if serial == "" {
-			r.revoked = append(r.revoked, subject)
+	end := func(e withheld.Entry) {
+		r.ops = append(r.ops, c.end(authority, e)...)
+		if e.Serial == "" {
+			r.revoked = append(r.revoked, e.Subject)
 		} else {
-			r.replaced = append(r.replaced, subject)
+			r.replaced = append(r.replaced, e.Subject)
 		}
 	}
 	for _, e := range entries {
 		subject := e.Subject
 		_, listed := c.ended.rows[subject]
-		ours, theirs := c.since.rows[subject].value, trust.ListVersion{Era: e.Since.Era, Revision: e.Since.Count}
+		ours := c.credentialEntry(subject)
 		if _, known := c.serials.rows[subject]; known && onlyUnknown {
 			continue
 		}
 		switch {
-		case ours.Less(theirs) || ours == theirs && !listed:
-			end(subject, e.Serial, theirs)
+		case !ours.Covers(e):
+			end(ours.Joined(e))
+		case ours.Since == e.Since && !listed:
+			end(e)
 		case !listed: // An earlier release enrolled it after the restore, as if for the first time.
-			end(subject, c.serials.rows[subject].value, ours)
+			ours.Serial = c.serials.rows[subject].value
+			end(ours)
 		}
 		r.conditions = append(r.conditions, c.serials.unchanged(subject))
 	}

@@ -71,7 +71,7 @@ func (w *Withheld) Merge(ctx context.Context, authority *trust.Authority, settin
 	}
 	for _, e := range entries {
 		if e.Kind != withheld.AgeLimit || settings != nil {
-			w.merged[e.Key] = e.Since
+			w.merged[e.Key] = e
 		}
 	}
 	return nil
@@ -83,12 +83,12 @@ func (w *Withheld) unmerged(entries []withheld.Entry) (left []withheld.Entry) {
 	w.mirror.mu.RLock()
 	defer w.mirror.mu.RUnlock()
 	if !w.isClosed() {
-		w.merged = map[withheld.Key]withheld.Stamp{}
+		w.merged = map[withheld.Key]withheld.Entry{}
 	}
 	for _, e := range entries {
-		since, isMerged := w.merged[e.Key]
+		merged, isMerged := w.merged[e.Key]
 		isUnlisted := e.Kind == withheld.Purge && w.library.purgedThrough[e.Track] < e.Since.Era
-		if e.Kind != withheld.Credential && (!isMerged || since.Less(e.Since) || isUnlisted) {
+		if e.Kind != withheld.Credential && (!isMerged || !merged.Covers(e) || isUnlisted) {
 			left = append(left, e)
 		}
 	}
@@ -182,7 +182,8 @@ func (e *Edit) merged(lost withheld.Lost, ids []chunk.TrackID, horizons []withhe
 	terms.ID = e.terms.ID
 	terms = terms.Bereft(lost, horizons)
 	isSame := func(a, b withheld.Edition) bool { return a.IsPurged == b.IsPurged }
-	hasNewWord := terms.Stamps != e.terms.Stamps || terms.Debut != e.terms.Debut || !slices.Equal(terms.Recalls, e.terms.Recalls)
+	hasNewWord := terms.Stamps != e.terms.Stamps || terms.WithdrawalAt != e.terms.WithdrawalAt ||
+		terms.Debut != e.terms.Debut || !slices.Equal(terms.Recalls, e.terms.Recalls)
 	isNews = hasNewWord || terms.Hold != e.terms.Hold || !slices.EqualFunc(terms.Editions, e.terms.Editions, isSame)
 	return terms, isNews && e.State != originapi.Unknown
 }

@@ -66,7 +66,7 @@ func (c *Library) speaksFor(id chunk.TrackID) bool {
 // isNews reports whether an entry is later than any that is carried for its key.
 func (c *Library) isNews(e withheld.Entry) bool {
 	return !slices.ContainsFunc(c.carried.rows[rowName(e.Track)].value.Entries, func(ours withheld.Entry) bool {
-		return ours.Key == e.Key && !ours.Since.Less(e.Since)
+		return ours.Key == e.Key && ours.Covers(e)
 	})
 }
 
@@ -104,7 +104,7 @@ func (c *Library) termsOf(entry originapi.Title) withheld.Title {
 	}
 	slices.Reverse(t.Editions)
 	if entry.Stamps != nil {
-		t.Stamps, t.Recalls, t.Debut = *entry.Stamps, entry.Recalls, entry.Debut
+		t.Stamps, t.WithdrawalAt, t.Recalls, t.Debut = *entry.Stamps, entry.WithdrawalAt, entry.Recalls, entry.Debut
 	} else if entry.Changes > 1 || t.From != 0 || t.Until != 0 { // An earlier release wrote it, and may have changed any term.
 		last := withheld.Stamp{Era: trust.FirstEra, Count: int64(entry.Changes)}
 		t.Withdrawal.Since, t.Start.Since, t.End.Since = last, last, last

@@ -276,6 +276,11 @@ func (e *Edit) write(ctx context.Context, conditions []clientv3.Cmp, ops ...clie
 
 // put gives the write of the entry, with its terms.
 func (e *Edit) put() clientv3.Op {
+	e.WithdrawalAt = e.terms.WithdrawalAt
+	if since := e.terms.Withdrawal.Since; since == e.stamp() && (e.Stamps == nil || e.Stamps.Withdrawal.Since != since) {
+		e.WithdrawalAt = withheld.NextAt(e.WithdrawalAt, time.Now())
+		e.terms.WithdrawalAt = e.WithdrawalAt
+	}
 	e.Stamps, e.Recalls, e.Debut = new(e.terms.Stamps), e.terms.Recalls, e.terms.Debut
 	e.Hold, e.Held = e.terms.Hold, originapi.HeldFor(e.terms.Hold)
 	return e.catalogue.titles.put(e.Name, e.Title)

@@ -208,7 +208,7 @@ func (c *Credentials) Enrol(ctx context.Context, authority *trust.Authority, enr
 		ops := []clientv3.Op{c.tokens.put(key, used), c.holders.put(key, held), enrolled}
 		c.mirror.mu.RLock()
 		if c.mayHaveCredential(authority, record.Role, key) {
-			ops = append(ops, c.end(authority, key, id.Serial, now)...)
+			ops = append(ops, c.end(authority, c.nextEntry(key, id.Serial, now))...)
 		} else {
 			ops = append(ops, c.serials.put(key, id.Serial), c.since.put(key, now))
 		}

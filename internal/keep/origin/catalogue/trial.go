@@ -16,7 +16,7 @@ func OfATrial(records []originapi.Record, keys *trust.Bundle) []originapi.Record
 	c := all.Credentials
 	dropped := []string{
 		lineageKey, all.Withheld.closed.prefix, all.Withheld.completed.prefix, c.tokens.prefix, c.runs.prefix, c.holders.prefix,
-		c.serials.prefix, c.ended.prefix, c.endedAt.prefix, c.since.prefix, c.keySteps.prefix, c.restorations.prefix,
+		c.serials.prefix, c.ended.prefix, c.endedAt.prefix, c.since.prefix, c.times.prefix, c.keySteps.prefix, c.restorations.prefix,
 	}
 	records = slices.DeleteFunc(slices.Clone(records), func(r originapi.Record) bool {
 		return slices.ContainsFunc(dropped, func(prefix string) bool { return strings.HasPrefix(string(r.Key), prefix) })

@@ -28,9 +28,9 @@ type Withheld struct {
 	closed, completed *table[uint32]
 	// merging holds at most one value. It keeps a fleet that hands back the same parts from spoiling each other's transactions.
 	merging chan struct{}
-	// merged has the stamp of each entry that this node has merged, so that the same from another device costs nothing. It
+	// merged has each entry that this node has merged, so that the same from another device costs nothing. It
 	// belongs to whoever is merging.
-	merged map[withheld.Key]withheld.Stamp
+	merged map[withheld.Key]withheld.Entry
 
 	// The mirror's lock guards the revision of the last change, and the cluster. A record is deleted only once a later one
 	// counts, so every node finds the same revision, however it has come by its records.
@@ -44,7 +44,7 @@ func newWithheld(m *mirror, log *AuditLog, credentials *Credentials, library *Li
 		mirror: m, log: log, credentials: credentials, library: library, epochs: newEpochs(m),
 		ageLimit: mirrored[withheld.Entry](m, "agelimit", nil),
 		closed:   mirrored[uint32](m, closedKind, nil), completed: mirrored[uint32](m, "completed", nil),
-		merging: make(chan struct{}, 1), merged: map[withheld.Key]withheld.Stamp{},
+		merging: make(chan struct{}, 1), merged: map[withheld.Key]withheld.Entry{},
 		IsRetired: func(string) bool { return false },
 	}
 	for _, recent := range []**recentWrites{&credentials.ended.recent, &library.purges.recent, &library.titles.recent, &library.carried.recent} {
