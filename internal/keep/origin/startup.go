@@ -116,20 +116,37 @@ func (s *startup) beginEpochLate(ctx context.Context) {
 // takeOverList returns once the catalogue has all that the node's saved list had, and is sure to be no older.
 func (s *startup) takeOverList(ctx context.Context) error {
 	err := s.awaitSavedList(ctx)
-	for err == nil {
-		var isSure bool
-		isSure, err = s.withheld.checkHistory(ctx)
-		if err == nil && isSure && s.returns().inherit(s.issuer.asItself(ctx), s.borrower == nil) == nil {
+	if err != nil {
+		return err
+	}
+	defer s.listFault.Store(nil)
+	for running := true; running; running = pause.For(ctx, settleWait) {
+		isSure, err := s.withheld.checkHistory(ctx)
+		if err != nil {
+			return err
+		} else if !isSure {
+			s.sayWhyItWaits("its saved list of what is withheld is ahead of the catalogue, and no majority answers")
+			continue
+		}
+		err = s.returns().inherit(s.issuer.asItself(ctx), s.borrower == nil)
+		if err == nil {
 			s.list.source.Store(s.withheld)
 			s.guard.Revocations.Unknown.Store(false)
 			s.hasOwnRevocations.Store(true)
 			return nil
-		}
-		if err == nil && !pause.For(ctx, settleWait) {
-			err = ctx.Err()
+		} else if ctx.Err() == nil {
+			s.sayWhyItWaits("the catalogue can't take in its saved list of what is withheld: " + err.Error())
 		}
 	}
-	return err
+	return ctx.Err()
+}
+
+// sayWhyItWaits has the node give a reason for not serving, and logs each new one.
+func (s *startup) sayWhyItWaits(reason string) {
+	fault := "waiting: " + reason
+	if last := s.listFault.Swap(&fault); last == nil || *last != fault {
+		s.config.Log.Warn("not serving yet", "cause", reason)
+	}
 }
 
 func (s *startup) returns() returns {
