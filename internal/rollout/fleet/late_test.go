@@ -53,7 +53,8 @@ func TestNoCommandThatFirstArrivesLateUndoesAChangeSince(t *testing.T) {
 		<-late
 
 		for _, route := range operatorRoutes(city) {
-			// A title's commands name its count of changes, and these others undo no command.
+			// A title's commands name its count of changes, and these others undo no command. Only a restore outdates a vouch
+			// or a reopen, as in TestAWordOnOneRestoreThatArrivesAfterTheNextIsRefused.
 			undoesNothing := slices.Contains([]string{originapi.PathSweep, originapi.PathReopen, originapi.PathVouch, originapi.PathForgetBackup},
 				strings.TrimPrefix(route.pattern, "POST "))
 			if route.changes && !strings.Contains(route.pattern, originapi.PathTitle) && !undoesNothing {

@@ -98,6 +98,10 @@ func (w *Withheld) OpenIfDue(ctx context.Context) error {
 
 // GiveUp is a command's one step. It opens the origin, and gives the access points that it had been waiting for.
 func (w *Withheld) GiveUp(ctx context.Context) (awaited originapi.Awaited, err error) {
+	err = CommandOf(ctx).checkGivenIn(w.mirror.Era())
+	if err != nil {
+		return awaited, err
+	}
 	err = w.mirror.Update(ctx, func() error {
 		awaited = w.Awaited()
 		detail := fmt.Sprintf("without the lists of %d access points", len(awaited.Sites))

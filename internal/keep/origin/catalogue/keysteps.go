@@ -63,6 +63,10 @@ func (c *Credentials) AwaitsVouching(authority *trust.Authority) bool {
 
 // Vouch is a command's one step. It takes an operator's word that the revocations since the backup have been repeated.
 func (c *Credentials) Vouch(ctx context.Context, authority *trust.Authority) (answer originapi.Vouched, err error) {
+	err = CommandOf(ctx).checkGivenIn(c.mirror.Era())
+	if err != nil {
+		return answer, err
+	}
 	err = c.mirror.Update(ctx, func() error {
 		c.mirror.mu.RLock()
 		restored, unchanged := c.restoration(authority), c.restorations.unchanged(restorationName)

@@ -3,12 +3,14 @@ package catalogue
 import (
 	"context"
 	"encoding/json"
+	"fmt"
 	"net/http"
 	"slices"
 	"strings"
 	"time"
 
 	"velmora.example/roadside.git/internal/api/originapi"
+	"velmora.example/roadside.git/internal/api/trust"
 	"velmora.example/roadside.git/internal/api/wire"
 )
 
@@ -53,7 +55,26 @@ func (c *AuditLog) Mark() originapi.Mark {
 	if n := len(c.audit.entries); n > 0 {
 		last = c.audit.entries[n-1].id
 	}
-	return originapi.NewMark(last, time.Now())
+	return originapi.NewMark(max(last, startOf(c.mirror.now().Era)), time.Now())
+}
+
+// startOf sorts between the IDs of an era's entries and those of all earlier ones.
+func startOf(era uint32) string {
+	if era <= trust.FirstEra {
+		return ""
+	}
+	return fmt.Sprintf("%08x", era)
+}
+
+// checkGivenIn gives a 412 if the command was given before the restore that began an era. Its author spoke of another.
+func (m *Command) checkGivenIn(era uint32) error {
+	if m == nil {
+		return nil
+	}
+	if last, _, err := m.order.Seen.Read(); err == nil && last < startOf(era) {
+		return wire.Errorf(http.StatusPreconditionFailed, "this command was given before the origin's last restore: give it again if it is still wanted")
+	}
+	return nil
 }
 
 // CheckCurrent gives a 412 if the command is late, and could undo a change that its author did not see. Once checks
