@@ -89,19 +89,24 @@ func (n *Node) serve(ctx context.Context, etcd *clientv3.Client) error {
 		return nil
 	})
 	err := group.Wait()
-	if errors.Is(err, errRolledBack) { // The node stays up to say why, and to show the others.
-		n.listFault.Store(new("stopped: " + err.Error()))
-		n.config.Log.Error("stopped", "cause", err)
-		if n.borrower != nil {
-			n.list.showVoters(life)
-		}
-		<-life.Done()
+	if errors.Is(err, errRolledBack) {
+		n.stayStopped(life, err)
 		return nil
 	}
 	if errors.Is(err, catalogue.ErrDamaged) {
 		return fmt.Errorf("%w: %w", member.ErrDamaged, err)
 	}
 	return err
+}
+
+// stayStopped keeps the node up until ctx ends, to say why it has stopped and to show the others.
+func (n *Node) stayStopped(ctx context.Context, cause error) {
+	n.listFault.Store(new("stopped: " + cause.Error()))
+	n.config.Log.Error("stopped", "cause", cause)
+	if n.borrower != nil {
+		n.list.showVoters(ctx)
+	}
+	<-ctx.Done()
 }
 
 // startChores starts those that differ between a node that votes and one that only serves.

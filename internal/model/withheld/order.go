@@ -1,13 +1,11 @@
 package withheld
 
-import "time"
-
 // Counts order an entry's changes on one branch, and mean nothing between the branches of a cluster that was rolled back.
 // So a change that may lift a takedown, or is one, also has a time, which rises with the count on each branch. Two changes
 // whose counts and times disagree are of different branches, and then neither lifts the other.
 
 // NextAt gives the At of a change that follows another.
-func NextAt(last int64, now time.Time) int64 { return max(last+1, now.UnixMilli()) }
+func NextAt(last, now int64) int64 { return max(last+1, now) }
 
 // Covers reports whether an entry is another for the same key, or a later word than that.
 func (e Entry) Covers(other Entry) bool {

@@ -151,7 +151,7 @@ func (c *Credentials) end(authority *trust.Authority, e withheld.Entry) []client
 func (c *Credentials) nextEntry(subject, serial string, now trust.ListVersion) withheld.Entry {
 	return withheld.Entry{
 		Key: withheld.Key{Kind: withheld.Credential, Subject: subject}, Serial: serial,
-		Since: withheld.Stamp{Era: now.Era, Count: now.Revision}, At: withheld.NextAt(c.times.rows[subject].value.At, time.Now()),
+		Since: withheld.Stamp{Era: now.Era, Count: now.Revision}, At: withheld.NextAt(c.times.rows[subject].value.At, time.Now().UnixMilli()),
 	}
 }
 

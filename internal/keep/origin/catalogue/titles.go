@@ -278,7 +278,7 @@ func (e *Edit) write(ctx context.Context, conditions []clientv3.Cmp, ops ...clie
 func (e *Edit) put() clientv3.Op {
 	e.WithdrawalAt = e.terms.WithdrawalAt
 	if since := e.terms.Withdrawal.Since; since == e.stamp() && (e.Stamps == nil || e.Stamps.Withdrawal.Since != since) {
-		e.WithdrawalAt = withheld.NextAt(e.WithdrawalAt, time.Now())
+		e.WithdrawalAt = withheld.NextAt(e.WithdrawalAt, time.Now().UnixMilli())
 		e.terms.WithdrawalAt = e.WithdrawalAt
 	}
 	e.Stamps, e.Recalls, e.Debut = new(e.terms.Stamps), e.terms.Recalls, e.terms.Debut
