@@ -8,6 +8,10 @@
 
 **Fix.** A node sends interim answers while a batch comes in, and passes on those of the peers that it sends it to. So only a batch that has stopped moving is sent again. The publisher begins with six batches under way, two for each of three nodes. Each that ends within 10 s allows one more, up to 18, and each that takes over 20 s one fewer.
 
-**Tests.** `TestABatchThatIsStillMovingIsNotSentAgain` and `TestBatchesUnderWayFollowWhatTheLinksCarry`.
+The third node made the same mistake: once a title was committed, it gave a batch on its way 3 s, and then fetched the chunks too. It now waits while the batch moves, for up to a minute.
 
-**Cost.** On ample links a release reaches 18 batches only after its first twelve have ended. That was not measured. Each publisher has its own six, so several on thin links still queue behind each other.
+**Tests.** `TestABatchThatIsStillMovingIsNotSentAgain`, `TestABatchIsAwaitedWhileItMoves` and `TestBatchesUnderWayFollowWhatTheLinksCarry`.
+
+**Result.** One run each, on a busy machine. The links need 58 s. With the publisher's part alone it took 94 s, and the nodes were sent 175 to 214 MB. With the third node's too it took 73 s, and 154 to 156 MB.
+
+**Cost.** A node may begin to heal up to a minute later while batches come in. On ample links a release reaches 18 batches only after its first twelve have ended. That was not measured. Each publisher has its own six, so several on thin links still queue behind each other.

@@ -5,46 +5,71 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
-// arrivalWait is about how long a batch takes on a link that publishers keep full. A slower one is fetched again.
+// arrivalWait is how long a batch may go without a byte before it is fetched again.
 const arrivalWait = 3 * time.Second
 
 // Arrivals are the batches that peers are sending to this node. The zero value is ready to use.
 type Arrivals struct {
-	mu    sync.Mutex
-	ended map[chan struct{}]bool
+	mu       sync.Mutex
+	underWay map[*arrival]bool
 }
 
-func (a *Arrivals) begin() (end func()) {
-	ended := make(chan struct{})
+// An arrival is written its batch's bytes as they come.
+type arrival struct {
+	bytes atomic.Int64
+	ended chan struct{}
+}
+
+func (a *arrival) Write(part []byte) (int, error) {
+	a.bytes.Add(int64(len(part)))
+	return len(part), nil
+}
+
+func (a *Arrivals) begin() (batch *arrival, end func()) {
+	batch = &arrival{ended: make(chan struct{})}
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	if a.ended == nil {
-		a.ended = map[chan struct{}]bool{}
+	if a.underWay == nil {
+		a.underWay = map[*arrival]bool{}
 	}
-	a.ended[ended] = true
-	return func() {
-		close(ended)
+	a.underWay[batch] = true
+	return batch, func() {
+		close(batch.ended)
 		a.mu.Lock()
 		defer a.mu.Unlock()
-		delete(a.ended, ended)
+		delete(a.underWay, batch)
 	}
 }
 
-// Await gives those that are under way now some time to be stored. A title is committed once a majority has
-// it, so a slower node that fetched what it lacks at once would take the last chunks in twice.
+// Await lets those that are under way now be stored, while they move and for at most transferWait. A title is committed
+// once a majority has it, so a slower node that fetched what it lacks at once would take the last chunks in twice.
 func (a *Arrivals) Await(ctx context.Context) {
-	ctx, cancel := context.WithTimeout(ctx, arrivalWait)
+	ctx, cancel := context.WithTimeout(ctx, transferWait)
 	defer cancel()
 	a.mu.Lock()
-	underWay := slices.Collect(maps.Keys(a.ended))
+	underWay := slices.Collect(maps.Keys(a.underWay))
 	a.mu.Unlock()
-	for _, ended := range underWay {
+	var waits sync.WaitGroup
+	for _, batch := range underWay {
+		waits.Go(func() { batch.await(ctx) })
+	}
+	waits.Wait()
+}
+
+func (a *arrival) await(ctx context.Context) {
+	for isMoving := true; isMoving; {
+		before := a.bytes.Load()
 		select {
-		case <-ended:
+		case <-a.ended:
+			return
 		case <-ctx.Done():
+			return
+		case <-time.After(arrivalWait):
+			isMoving = a.bytes.Load() > before
 		}
 	}
 }

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"errors"
+	"io"
 	"net/http"
 
 	"velmora.example/roadside.git/internal/api/wire"
@@ -44,7 +45,9 @@ func (s *Shelf) FetchRoute(mux *http.ServeMux, protect func(http.Handler) http.H
 }
 
 func (s *Shelf) servePut(w http.ResponseWriter, r *http.Request) error {
-	defer s.Arrivals.begin()()
+	coming, end := s.Arrivals.begin()
+	defer end()
+	r.Body = io.NopCloser(io.TeeReader(r.Body, coming)) // The server closes the body.
 	defer s.Purges.ended(s.Purges.named(r.URL.Query().Get(queryPurge)))
 	batch, err := s.intake.Read(w, r)
 	if err != nil {
