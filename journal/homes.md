@@ -20,7 +20,8 @@ The absence used to double up to 5 minutes. It now doubles once, to 40 s at most
 
 ## Figures
 With 600 clients and four nodes in virtual time, each node has its share to within a fifth 45 s after the last restart (`TestEachNodeHasItsShareAgainSoonAfterARollingRestart`).
-With 36 real tablets and links of 40 Mbps, the voters sent 32, 37 and 39 Mbps from 30 to 70 s after it, and tablets played 99% of the time. That is one run.
+With 36 real tablets and links of 40 Mbps, the voters sent 32, 37 and 39 Mbps from 30 to 70 s after it, and in a second run 39, 39 and 16. Tablets played 99 and 100% of the time.
+The 16 misses the aim. It is what eight tablets play, which chance gives a node in about one run of ten, but their homes were not counted.
 
 ## What is left
 - Tablets draw their homes, so shares are even only as far as chance makes them. Among three nodes, 36 tablets miss a fifth in about two runs of three, and 500 almost never.
