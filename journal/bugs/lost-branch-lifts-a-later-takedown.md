@@ -20,3 +20,5 @@ Only this was built. The others are reasoning.
 `TestALostBranchLiftsNoLaterTakedown` has the takedown in the backup, handed back first, and handed back last. All three failed before.
 
 It costs about 10 bytes in each such entry, and one more record for each ended credential. Two limits remain, in which counts decide as before: a word that 4616f6b5 wrote has no time, and a rolled-back cluster's clock may be behind the lost word's time.
+
+Dates, recalls and age limits have no time yet. A merge never loosens the backup's own, but if the backup is from before the fork, the branch with the higher count can hide the other's stricter word.
