@@ -60,7 +60,7 @@ type Heard struct {
 	Incidents []Dated
 	// LeftOut counts the incidents beyond what their source may tell of.
 	LeftOut int
-	// IsCut marks a part of a backlog that was too long to count in full.
+	// IsCut marks a report that did not count in full.
 	IsCut bool
 }
 
@@ -75,7 +75,7 @@ func (b *Board) Hear(now float64, r *Report) (heard Heard, isNew bool) {
 	for figure, value := range r.Figures {
 		figures[figure] = float64(value)
 	}
-	seats, isBacklog := b.seats, r.Age > backlogAge
+	seats, isBacklog := b.seats, r.Age > backlogAge || r.Covers > firstSeconds
 	if isBacklog {
 		seats = b.backlog
 	}
@@ -93,7 +93,7 @@ func (b *Board) Hear(now float64, r *Report) (heard Heard, isNew bool) {
 	}
 	incidents := date(now, r, share)
 	kept := seats.admitIncidents(now, r, len(incidents), share)
-	return Heard{figures, passes, incidents[:kept], len(incidents) - kept, isBacklog && (share < 1 || kept < len(incidents))}, true
+	return Heard{figures, passes, incidents[:kept], len(incidents) - kept, share < 1 || isBacklog && kept < len(incidents)}, true
 }
 
 // addToWindows takes a report of the last few minutes.

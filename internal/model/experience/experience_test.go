@@ -112,7 +112,7 @@ func TestAWildReportIsBroughtWithinLimits(t *testing.T) {
 	r.Tidy()
 	require.NoError(t, CheckName(r.Vehicle))
 	require.NoError(t, CheckName(r.Line))
-	require.Equal(t, map[Figure]float32{PlayedSeconds: 3600}, r.Figures)
+	require.Equal(t, map[Figure]float32{PlayedSeconds: 576_000}, r.Figures)
 	require.Len(t, r.Passes, MaxPasses)
 	s := newStreet()
 	s.Hear(1, &r)

@@ -171,11 +171,3 @@ func (r *Report) Tidy() {
 	}
 	r.tidyIncidents()
 }
-
-// most is about an hour's worth. Board.Hear bounds how many such reports count.
-func (f Figure) most() float32 {
-	if f == CellularBytes || f == WatchedBytes {
-		return 1e10
-	}
-	return 3600
-}

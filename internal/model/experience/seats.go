@@ -13,8 +13,8 @@ const (
 	waySeats = 512
 	// firstSeconds is what each seat is credited with when it is first heard of. It is twice the longest time between a viewer's reports.
 	firstSeconds = 90
-	// A report that has waited for over backlogAge has a credit of its own, for backlogSeconds. So what a site or a tablet
-	// has kept while it was cut off counts in full, and takes nothing from the present.
+	// A report that has waited for over backlogAge, or covers more than firstSeconds, has a credit of its own, for backlogSeconds.
+	// So what a site or a tablet has kept while it was cut off counts in full, and takes nothing from the present.
 	backlogAge, backlogSeconds = firstSeconds / 2, 3600
 	// incidentRate is for each seat and second. A full vehicle may tell of three in each report, and of 18 at first.
 	incidentRate = 0.005
@@ -31,6 +31,11 @@ func (f Figure) perSecond() float64 {
 		return 2
 	}
 	return 1
+}
+
+// most is more than any vehicle has credit for. So whatever Tidy cuts, Board.Hear cuts too, and says so.
+func (f Figure) most() float32 {
+	return float32(2 * viewing.MostSeats * backlogSeconds * f.perSecond())
 }
 
 // A Source is a vehicle, or else a Report's From.

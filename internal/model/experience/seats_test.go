@@ -86,3 +86,25 @@ func TestABacklogCountsInFullAndTakesNothingFromThePresent(t *testing.T) {
 	}
 	require.InDelta(t, 10*viewing.MostSeats*WindowSeconds, b.Fleet(5000)[StalledSeconds], 1, "the figures have only the last minutes")
 }
+
+func TestAFullVehiclesLongReportCountsInFullOrSaysThatItIsCut(t *testing.T) {
+	for covers, isCut := range map[float32]bool{100: false, 170: false, backlogSeconds: false, 2 * backlogSeconds: true, mostAge: true} {
+		stalled := covers * viewing.MostSeats
+		r := &Report{
+			Vehicle: "bus", From: "ap/north", Covers: covers, Figures: map[Figure]float32{StalledSeconds: stalled, Stalls: 40},
+			Incidents: []Incident{{Before: covers, Lasted: covers, Count: 40, Seconds: stalled}},
+		}
+		r.Tidy()
+		heard, _ := NewBoard().hearNew(1e7, r)
+		require.Equal(t, isCut, heard.IsCut, covers)
+		if !isCut {
+			require.EqualValues(t, stalled, heard.Figures[StalledSeconds])
+			require.Equal(t, stalled, heard.Incidents[0].Seconds)
+		}
+	}
+}
+
+func TestATimelyReportThatIsCutSaysSo(t *testing.T) {
+	heard, _ := NewBoard().hearNew(1000, &Report{Vehicle: "train", Covers: 60, Figures: map[Figure]float32{StalledSeconds: 60 * 2 * viewing.MostSeats}})
+	require.True(t, heard.IsCut)
+}
