@@ -405,8 +405,8 @@ func (f *feed) approach(r *request) {
 		f.skipRoom = usualSkip
 	}
 	asked := eng.now()
-	if !f.view.playhead.started { // The passenger has waited for the title to open too.
-		asked -= f.view.playhead.lookup
+	if !f.view.playhead.started && !f.view.reopened { // The passenger has waited for the title to open too.
+		asked -= f.view.opening.Lookup
 	}
 	f.seek(index, asked)
 }

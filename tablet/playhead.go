@@ -19,9 +19,7 @@ const rounding = 1e-6
 // playhead works out what a view's passenger gets, from its player's requests for picture and sound. A loader's
 // clock won't do: that is put forward to make chunks come sooner. The engine's lock guards it.
 type playhead struct {
-	// lookup is the seconds that the title took to open, and firstAsked when a chunk was first asked for.
-	lookup, firstAsked float64
-	started            bool
+	started bool
 	// The player has all before chunk next, and has played it by runsOut.
 	next    int32
 	runsOut float64
@@ -58,8 +56,8 @@ func (f *feed) noteAsk(r *request) {
 		f.noteSoundAsked(r)
 		return
 	}
-	if p.firstAsked == 0 {
-		p.firstAsked = r.asked
+	if o := f.view.opening; o.FirstAsked == 0 {
+		o.FirstAsked = r.asked
 	}
 	// A stalled player that gave a request up tries again within seconds.
 	retrying := p.stalled && r.asked < p.runsOut+idleAfter
@@ -131,6 +129,15 @@ func (f *feed) noteWait() {
 	p.stalled, p.countedTo = true, now
 }
 
+// countStart counts each view once, however often it leaves memory. After a restart, only its watch knows whether it had begun.
+func (v *View) countStart(now float64) {
+	o := v.opening
+	if !o.IsOver && (!v.reopened || !v.watch.MayHaveBegun()) {
+		v.engine.reporter.CountStart(o.Lookup + now - o.FirstAsked)
+	}
+	o.IsOver = true
+}
+
 // notePlayed moves the playhead past a chunk that the player is given, unless it is there already.
 func (f *feed) notePlayed(r *request) {
 	eng, p := f.view.engine, &f.view.playhead
@@ -143,9 +150,7 @@ func (f *feed) notePlayed(r *request) {
 	}
 	f.noteWait()
 	now := eng.now()
-	if !p.started && !f.view.reopened {
-		eng.reporter.CountStart(p.lookup + now - p.firstAsked)
-	}
+	f.view.countStart(now)
 	if p.started && p.saysStalled { // It may be waiting for the sound, and will say when it plays.
 		p.next = r.index + 1
 		return

@@ -26,7 +26,9 @@ func (eng servedEngine) Open(ctx context.Context, chosen playback.Choice) (playb
 
 func (eng servedEngine) Reopen(e *edition.Edition, begun playback.Ticket) playback.View {
 	v := eng.newView(e, begun)
-	v.reopened = true
+	eng.mu.Lock()
+	defer eng.mu.Unlock()
+	v.reopened = begun.Opening == nil || begun.Opening.IsOver
 	return servedView{v}
 }
 
@@ -49,7 +51,7 @@ func (v servedView) Purged() error { return v.engine.withheld.Purged(v.permit) }
 func (v servedView) Watch() *meter.Watch { return v.watch }
 
 func (v servedView) Ticket() playback.Ticket {
-	return playback.Ticket{Choice: v.chosen, Permit: v.permit, Number: v.id}
+	return playback.Ticket{Choice: v.chosen, Permit: v.permit, Number: v.id, Opening: v.opening}
 }
 
 func (v servedView) Feed(tracks ...int) playback.Feed { return v.lockedFeed(tracks...) }

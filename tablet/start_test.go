@@ -16,7 +16,7 @@ func aloneOn(t *testing.T, mbps float64) (*rider, servedFeed) {
 	r := w.rider(withCellular(w), func(c *Config) { c.Physics.CellularLinkMbps = mbps })
 	view, err := r.open(r.limit(), "film", 0)
 	require.NoError(t, err)
-	view.playhead.lookup = 0 // It would depend on the machine.
+	view.opening.Lookup = 0 // It would depend on the machine.
 	return r, view.lockedFeed(view.edition.MainLadder()...)
 }
 
@@ -43,7 +43,7 @@ func TestNoGetBeginsThatAProbeWouldEnd(t *testing.T) {
 
 func TestTheWaitForATitleToOpenCountsTowardsItsStart(t *testing.T) {
 	r, f := aloneOn(t, 0.32)
-	f.view.playhead.lookup = 1.5
+	f.view.opening.Lookup = 1.5
 	_, part, err := f.serve(r.limit(), 0, false)
 	require.NoError(t, err)
 	require.Equal(t, 2, part.Rung)

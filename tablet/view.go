@@ -46,6 +46,7 @@ type View struct {
 	closed  bool
 	// reopened marks a view that was only saved, whose player is in mid-film.
 	reopened bool
+	opening  *playback.Opening
 	// byteTime is the seconds that each byte of its last picture took over cellular.
 	byteTime  float64
 	usualWait usualWait
@@ -100,7 +101,7 @@ func (eng *engine) openBy(ctx context.Context, admit admitter, chosen playback.C
 	eng.mu.Lock()
 	defer eng.mu.Unlock()
 	eng.links.NoteViewBegun()
-	v.playhead.lookup = time.Since(began).Seconds()
+	v.opening.Lookup = time.Since(began).Seconds()
 	eng.note(history.Event{Kind: history.Began, View: v.id, Title: v.edition.Name, Version: v.edition.Version, Took: time.Since(began).Seconds()})
 	return v, nil
 }
@@ -140,7 +141,10 @@ func (eng *engine) newView(e *edition.Edition, begun playback.Ticket) *View {
 	if eng.held.lacked > 0 { // A disk that was full may have room again.
 		eng.held.capacity = eng.capacity()
 	}
-	return &View{credited: map[chunk.ID]bool{}, engine: eng, edition: e, permit: begun.Permit, id: cmp.Or(begun.Number, eng.views), chosen: begun.Choice, watch: eng.meters.Viewing.NewWatch(e, begun.Reports)}
+	return &View{
+		credited: map[chunk.ID]bool{}, engine: eng, edition: e, permit: begun.Permit, id: cmp.Or(begun.Number, eng.views), chosen: begun.Choice,
+		opening: cmp.Or(begun.Opening, new(playback.Opening)), watch: eng.meters.Viewing.NewWatch(e, begun.Reports),
+	}
 }
 
 // Version gives the version of the title that the view plays.

@@ -52,6 +52,13 @@ func (v *Watch) Bind(id string, credit *Credit) {
 	}
 }
 
+// MayHaveBegun is false if the player is known to have shown nothing, in this run or an earlier one.
+func (v *Watch) MayHaveBegun() bool {
+	v.meter.mu.Lock()
+	defer v.meter.mu.Unlock()
+	return len(v.passage.Recent) > 0 || v.passage.Shown > 0 || v.passage.Unsure
+}
+
 // Given is a chunk that a player has had.
 type Given struct {
 	viewing.Span

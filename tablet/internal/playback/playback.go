@@ -53,6 +53,15 @@ type Ticket struct {
 	Permit withholding.Permit
 	// Number is the view's in a history. With 0, it gets the next.
 	Number uint64
+	// Opening is nil for a view from before a restart.
+	Opening *Opening
+}
+
+// An Opening is a view's wait for its first chunk, which goes on if the view leaves memory. The engine's lock guards it.
+type Opening struct {
+	// Lookup is the seconds that the title took to open, and FirstAsked when a chunk was first asked for.
+	Lookup, FirstAsked float64
+	IsOver             bool
 }
 
 // A View is one playback, which stays on the version of the title that it began with.

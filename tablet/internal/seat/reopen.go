@@ -142,9 +142,9 @@ func (n *Views) install(named *entry, saved SavedView, e *edition.Edition) {
 		named.permit = n.cfg.PermitOf(e, saved.Lookup)
 	}
 	chosen := playback.Choice{Seat: n.number, Title: e.Name, Label: saved.Label, AgeLimit: n.age.get(), Reports: saved.Reports, Player: saved.Player}
-	view := &View{View: n.cfg.Engine.Reopen(e, playback.Ticket{Choice: chosen, Permit: named.permit, Number: named.number}), Verbatim: saved.Verbatim}
+	view := &View{View: n.cfg.Engine.Reopen(e, playback.Ticket{Choice: chosen, Permit: named.permit, Number: named.number, Opening: named.opening}), Verbatim: saved.Verbatim}
 	view.Watch().Bind(named.id, n.credit)
-	named.reported = reportedBy(view)
+	named.reported, named.opening = reportedBy(view), view.Ticket().Opening
 	named.view, named.number, n.hasLoaded = view, view.Ticket().Number, true
 	n.bindBodies(named, saved)
 	n.noteAddress(named)

@@ -90,6 +90,8 @@ type entry struct {
 	// number is the view's in the history, or 0 for one from before a restart.
 	number   uint64
 	requests int
+	// opening is nil until the view has been in memory.
+	opening *playback.Opening
 	// manifest names the file that has its manifest, which the view holds.
 	manifest string
 	// pass is the one that it began with.
@@ -218,7 +220,7 @@ func (n *Views) TakeProgress(ctx context.Context, id string, p meter.Progress) e
 func (n *Views) Add(view *View) (string, error) {
 	encoded := view.Edition().Fullest().Encoded
 	digest, begun := view.Edition().Digest, view.Ticket()
-	named := &entry{id: rand.Text(), view: view, number: begun.Number, manifest: edition.ManifestFile(digest), pass: view.Edition().Pass(), permit: begun.Permit}
+	named := &entry{id: rand.Text(), view: view, number: begun.Number, opening: begun.Opening, manifest: edition.ManifestFile(digest), pass: view.Edition().Pass(), permit: begun.Permit}
 	saved := SavedView{Label: begun.Label, Lookup: named.pass, Reports: begun.Reports, Verbatim: view.Verbatim, Digest: &digest, First: begun.Permit.First, Player: begun.Player}
 	if n.cfg.Spool.Folder() == "" {
 		named.saved = saved
