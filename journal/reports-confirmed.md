@@ -11,7 +11,7 @@ Only the chosen rows were built. The others were turned down by argument.
 | --- | --- |
 | Name each restart as missing | Among 12,000 sites some are always restarting, so every answer would be incomplete |
 | The site saves reports to its disk | A sync in each hello, ages by a clock that may boot at 1970, and nothing for a site that never returns |
-| **The tablet keeps each until a welcome says that the leader has it** | Chosen. It asks 5 s later, and gives it to the next site if the first can't say. After three takers it leaves it to them, so that short contacts don't repeat it for ever |
+| **The tablet keeps each until a welcome says that the leader has it** | Chosen. It asks 5 s later, and gives it to the next site if the first can't say. After three different sites it leaves it to them, so that short contacts don't repeat it for ever |
 
 | when the leader confirms | |
 | --- | --- |
@@ -21,6 +21,7 @@ Only the chosen rows were built. The others were turned down by argument.
 
 A new leader still can't tell whether a report from before its term is in the last one's sums. It leaves it out, as before, and now names that vehicle and time. Incidents carry marks, and always count.
 I first meant to let a report say that it had never been sent. With a copy at the tablet and one at the site, neither can know that. It holds only for what a tablet saves unsent as it stops.
+It saves the unconfirmed ones too, [at a cost](bugs/stopped-tablet-forgets-unconfirmed-reports.md).
 
 A lack is a row in the batch that learns of it, with the name of its site or vehicle. Without names, one parked bus would make the whole city's answer look incomplete.
 
@@ -66,3 +67,8 @@ Each report also costs its site one more small hello.
 ## What stays open
 
 A tablet that loses power loses what it had given to nobody, and no period is named. Saving each report would put a sync every 15 s on spools that are already too slow. And naming each unclean stop would mark every night of every bus.
+
+A tablet leaves a report to the sites after three have taken it, or when it has 64 newer ones, which is 16 minutes of viewing at a site that is cut off. If those sites all restart before they reach the leader, only their bytes are named.
+To make no new report while 64 wait would lose nothing there, but would leave all later news with the tablet alone, where a power cut takes it. The likely fix is a tablet's word for the period that it gave up, which sites and nodes now refuse from a tablet.
+
+A disk that has had no 256 KiB free since the tablet started, and has no chunk to give up, takes no last report.

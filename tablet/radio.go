@@ -114,7 +114,7 @@ func (r *radio) hello(s *loader, looks []bidding.Look) {
 			r.SetCluster(welcome.List.Cluster)
 			r.isKnown.Store(true)
 			eng.placement.follow(r, welcome.Record)
-			eng.reporter.Answered(hello.Report, hello.Awaited, eng.custodyIn(&welcome))
+			eng.reporter.Answered(r.ap, hello.Report, hello.Awaited, eng.custodyIn(&welcome))
 		}
 		if err == nil && welcome.WantsManifest && s != nil {
 			r.awaitManifest(ctx, s.view.edition) // before the offer, and so before any request to relay

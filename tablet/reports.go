@@ -66,7 +66,7 @@ func (eng *engine) reportOverCellular(ctx context.Context, s meter.Situation) {
 	if err != nil && wire.Status(err) == 0 {
 		return
 	}
-	eng.sendRest(s, func(report *experience.Report) (*experience.Custody, error) {
+	eng.sendRest(s, experience.NoAP, func(report *experience.Report) (*experience.Custody, error) {
 		var custody experience.Custody
 		err := eng.links.Origin.Call(ctx, wire.CBOR, http.MethodPost, fleetapi.PathReports, report, &custody)
 		if len(custody.Waiting) == 0 { // Release 6 names it in neither list.
@@ -77,7 +77,7 @@ func (eng *engine) reportOverCellular(ctx context.Context, s meter.Situation) {
 }
 
 // sendRest sends what the leader may lack, until that fails.
-func (eng *engine) sendRest(s meter.Situation, send func(*experience.Report) (*experience.Custody, error)) {
+func (eng *engine) sendRest(s meter.Situation, ap int32, send func(*experience.Report) (*experience.Custody, error)) {
 	for range mostInRound {
 		report := eng.reporter.Rest(s)
 		if report == nil {
@@ -88,7 +88,7 @@ func (eng *engine) sendRest(s meter.Situation, send func(*experience.Report) (*e
 			eng.reporter.PutBack(report)
 			return
 		}
-		eng.reporter.Answered(report, nil, custody)
+		eng.reporter.Answered(ap, report, nil, custody)
 	}
 }
 
@@ -101,7 +101,7 @@ func (eng *engine) reportForTheLastTime(ctx context.Context) {
 	hello := apapi.Hello{Tablet: eng.visitor.alias, Record: eng.placement.record}
 	eng.mu.Unlock()
 	if r != nil && eng.reporter.HasLastWord() {
-		eng.sendRest(s, func(report *experience.Report) (*experience.Custody, error) {
+		eng.sendRest(s, r.ap, func(report *experience.Report) (*experience.Custody, error) {
 			hello.Report = report
 			welcome, err := r.Client.Hello(ctx, hello)
 			return eng.custodyIn(&welcome), err

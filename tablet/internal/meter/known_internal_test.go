@@ -2,6 +2,9 @@ package meter
 
 import (
 	"fmt"
+	"io/fs"
+	"slices"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -28,4 +31,25 @@ func TestKnownIssueAFloodOfSeatsCostsAPlayerWhatItReadsAhead(t *testing.T) {
 		counted := honest.take(c.now(), ahead)
 		known.Bug(t, counted == ahead, "%.0f s of %.0f were counted", counted, ahead)
 	})
+}
+
+func TestKnownIssueATabletLeavesItsOldestReportsToASiteThatIsCutOff(t *testing.T) {
+	r := newRide()
+	r.CountRefusal()
+	first := r.giveTo(7)
+	for range mostKept {
+		r.CountRefusal()
+		r.giveTo(7)
+	}
+	known.Bug(t, slices.Contains(r.Awaited(), first.ID), "only the site's memory has the first report")
+}
+
+func TestKnownIssueADiskThatIsFullFromStartToStopLosesTheLastReport(t *testing.T) {
+	store, r := spool.New(t.TempDir(), func() bool { return false }), newRide()
+	store.WriteFile = func(string, []byte, fs.FileMode) error { return syscall.ENOSPC }
+	r.CountRefusal()
+	r.save(store, Situation{})
+	r = newRide()
+	r.recall(store)
+	known.Bug(t, r.Rest(Situation{}) != nil, "the next run has nothing to tell of the refusal")
 }

@@ -41,9 +41,10 @@ func (m *Meters) Start(way Uplink, isIdle func() bool) {
 	tasks.Spawn(func() { m.Viewing.keepClaiming(way, isIdle) })
 	tasks.Spawn(func() { m.Spending.keepClaiming(tasks.Life, way) })
 	tasks.Spawn(func() { m.Spending.keepSaving(tasks.Life) })
+	tasks.Spawn(func() { holdRoom(tasks.Life, m.Spending.spool) })
 }
 
-// Close saves the counts for the last time, and the reports that nobody has taken.
+// Close saves the counts for the last time, and the reports that the leader has not confirmed.
 func (m *Meters) Close(s Situation) {
 	_ = m.Viewing.Save() // A write that ended late may have a chunk that no player has had.
 	m.Spending.save()

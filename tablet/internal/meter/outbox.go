@@ -9,7 +9,7 @@ import (
 const (
 	// mostKept is a quarter of an hour's reports. Earlier ones are left to the access points that have them.
 	mostKept = 64
-	// mostTakers is how many may take a report before the tablet leaves it to them.
+	// mostTakers is how many different access points may take a report before the tablet leaves it to them.
 	mostTakers = 3
 )
 
@@ -29,17 +29,20 @@ type outbox struct{ reports []*keptReport }
 
 type keptReport struct {
 	experience.Report
-	is     whereabouts
-	takers int
+	is whereabouts
+	// takers are the access points that have taken it, each once. The origin is none, since it asks for it again.
+	takers []int32
+	// wasTaken counts the origin too.
+	wasTaken bool
 }
 
-func (o *outbox) add(report *experience.Report) {
+func (o *outbox) add(report *keptReport) {
 	if len(o.reports) >= mostKept {
-		if oldest := slices.IndexFunc(o.reports, func(k *keptReport) bool { return k.takers > 0 }); oldest >= 0 {
+		if oldest := slices.IndexFunc(o.reports, func(k *keptReport) bool { return k.wasTaken }); oldest >= 0 {
 			o.reports = slices.Delete(o.reports, oldest, oldest+1)
 		}
 	}
-	o.reports = append(o.reports, &keptReport{Report: *report})
+	o.reports = append(o.reports, report)
 }
 
 func (o *outbox) find(is func(*keptReport) bool) *keptReport {
@@ -69,16 +72,23 @@ func (o *outbox) send(now float64) *experience.Report {
 	return nil
 }
 
+func (k *keptReport) noteTaken(ap int32) {
+	k.is, k.wasTaken = taken, true
+	if ap != experience.NoAP && !slices.Contains(k.takers, ap) {
+		k.takers = append(k.takers, ap)
+	}
+}
+
 func (k *keptReport) putBack() {
 	k.is = untaken
-	if k.takers > 0 {
+	if k.wasTaken {
 		k.is = astray
 	}
 }
 
 // PutBack takes a report that may not have arrived, or nil. It is sent again as it is.
 func (r *Reporter) PutBack(report *experience.Report) {
-	r.Answered(report, nil, &experience.Custody{})
+	r.Answered(experience.NoAP, report, nil, &experience.Custody{})
 }
 
 // Awaited gives the IDs to ask an access point about.
@@ -94,7 +104,8 @@ func (r *Reporter) Awaited() (ids []uint64) {
 }
 
 // Answered takes the answer to a report, which may be nil, and to a question about others. With none, the report has arrived.
-func (r *Reporter) Answered(report *experience.Report, awaited []uint64, answer *experience.Custody) {
+// ap is NoAP for the origin.
+func (r *Reporter) Answered(ap int32, report *experience.Report, awaited []uint64, answer *experience.Custody) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.outbox.reports = slices.DeleteFunc(r.outbox.reports, func(k *keptReport) bool {
@@ -104,13 +115,12 @@ func (r *Reporter) Answered(report *experience.Report, awaited []uint64, answer 
 			return true
 		case answer != nil && slices.Contains(answer.Waiting, k.ID):
 			if wasSent {
-				k.is = taken
-				k.takers++
+				k.noteTaken(ap)
 			}
 		case wasSent, k.is == taken && slices.Contains(awaited, k.ID):
 			k.putBack()
 		}
-		return k.takers >= mostTakers
+		return len(k.takers) >= mostTakers
 	})
 }
 

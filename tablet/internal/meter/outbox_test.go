@@ -15,19 +15,19 @@ func TestAReportIsKeptUntilTheLeaderHasIt(t *testing.T) {
 	require.True(t, r.WantsHello())
 	report := r.Due(Situation{})
 	ids := []uint64{report.ID}
-	r.Answered(report, nil, &experience.Custody{Waiting: ids})
+	r.Answered(0, report, nil, &experience.Custody{Waiting: ids})
 	require.Nil(t, r.Due(Situation{}))
 	require.False(t, r.WantsHello())
 
 	r.pass(helloPause, 0, true, true)
 	require.True(t, r.WantsHello())
 	require.Equal(t, ids, r.Awaited())
-	r.Answered(nil, ids, &experience.Custody{}) // The site has restarted, or is another.
+	r.Answered(0, nil, ids, &experience.Custody{}) // The site has restarted, or is another.
 	again := r.Due(Situation{})
 	require.Equal(t, report.ID, again.ID)
 	require.EqualValues(t, helloPause, again.Age)
-	r.Answered(again, nil, &experience.Custody{Waiting: ids})
-	r.Answered(nil, r.Awaited(), &experience.Custody{Counted: ids})
+	r.Answered(0, again, nil, &experience.Custody{Waiting: ids})
+	r.Answered(0, nil, r.Awaited(), &experience.Custody{Counted: ids})
 	require.Empty(t, r.outbox.reports)
 }
 
@@ -38,7 +38,26 @@ func TestASiteThatIsCutOffHoldsUpNoLaterReport(t *testing.T) {
 		r.pass(urgentReport, 0, true, true)
 		report := r.Due(Situation{})
 		require.Zero(t, report.Age)
-		r.Answered(report, nil, &experience.Custody{Waiting: []uint64{report.ID}})
+		r.Answered(0, report, nil, &experience.Custody{Waiting: []uint64{report.ID}})
 	}
 	require.Len(t, r.Awaited(), mostKept)
+}
+
+// giveTo has an access point take the next report, which the leader does not confirm.
+func (r *ride) giveTo(ap int32) *experience.Report {
+	report := r.Rest(Situation{})
+	if report != nil {
+		r.Answered(ap, report, nil, &experience.Custody{Waiting: []uint64{report.ID}})
+	}
+	return report
+}
+
+func TestOnlyDifferentSitesCountAsTakers(t *testing.T) {
+	r := newRide()
+	r.CountRefusal()
+	for _, ap := range []int32{7, 7, 7, experience.NoAP, experience.NoAP, 8, 7, 9} {
+		require.NotNil(t, r.giveTo(ap))
+		r.GiveUpOnSites()
+	}
+	require.Nil(t, r.giveTo(10))
 }

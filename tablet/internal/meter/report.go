@@ -186,7 +186,7 @@ func (r *Reporter) Due(s Situation) *experience.Report {
 // next gives one that nobody has taken yet, or else a new one if that is wanted, or else one that has gone astray.
 func (r *Reporter) next(s Situation, wantsNew bool) *experience.Report {
 	if wantsNew && r.outbox.first(untaken) == nil {
-		r.outbox.add(r.take(s))
+		r.outbox.add(&keptReport{Report: *r.take(s)})
 	}
 	return r.outbox.send(r.now())
 }

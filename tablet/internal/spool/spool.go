@@ -4,6 +4,7 @@ package spool
 
 import (
 	"bytes"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -89,6 +90,21 @@ func (s *Store) Save(name string, value any) error {
 // LeaveRoomFor frees the disk for the keys or the list of what is withheld, which their own packages write.
 func (s *Store) LeaveRoomFor(bytes int) {
 	_ = s.tryRoomFor(bytes) // The write that follows reports its own failure.
+}
+
+// HoldRoom takes up so many bytes with a file that says nothing, until that is removed.
+func (s *Store) HoldRoom(name string, size int) error {
+	if s.dir == "" {
+		return nil
+	}
+	return s.writes.Do(name, func() error {
+		if held, err := os.Stat(s.Path(name)); err == nil && held.Size() == int64(size) {
+			return nil
+		}
+		filler := make([]byte, size)
+		_, _ = rand.Read(filler) // It never fails. Zeros would hold no room on a disk that compresses.
+		return durable.WriteUnsynced(s.Path(name), filler)
+	})
 }
 
 // TryRoom writes a file and deletes it, to see whether the disk takes one.
