@@ -44,13 +44,14 @@ func (eng *engine) custodyIn(w *apapi.Welcome) *experience.Custody {
 }
 
 func (eng *engine) reportIfDue() {
+	s := eng.situation()
+	eng.reporter.SealIfFull(s)
 	if eng.radio != nil && eng.reporter.WantsHello() {
 		eng.radio.hello(nil, nil)
 	}
 	if !eng.links.HasCellular() || !eng.reporter.IsOverdue() {
 		return
 	}
-	s := eng.situation()
 	eng.spawn(func() {
 		ctx, cancel := context.WithTimeout(eng.life, reportWithin)
 		defer cancel()

@@ -53,3 +53,17 @@ func TestKnownIssueADiskThatIsFullFromStartToStopLosesTheLastReport(t *testing.T
 	r.recall(store)
 	known.Bug(t, r.Rest(Situation{}) != nil, "the next run has nothing to tell of the refusal")
 }
+
+func TestKnownIssueAfterSevenHundredUnheardIncidentsLaterOnesTakeAnEarlierTime(t *testing.T) {
+	const refusals = 800
+	r, told := newRide(), 0
+	for range refusals {
+		r.pass(2*sameSeconds, 0, false, false)
+		r.CountRefusal()
+		r.SealIfFull(Situation{})
+	}
+	for report := r.giveTo(7); report != nil; report = r.giveTo(7) {
+		told += len(report.Incidents)
+	}
+	known.Bug(t, told == refusals, "%d refusals were told as %d incidents", refusals, told)
+}

@@ -45,6 +45,11 @@ func (o *outbox) add(report *keptReport) {
 	o.reports = append(o.reports, report)
 }
 
+// hasRoom counts the place of one that somebody has taken.
+func (o *outbox) hasRoom() bool {
+	return len(o.reports) < mostKept || o.find(func(k *keptReport) bool { return k.wasTaken }) != nil
+}
+
 func (o *outbox) find(is func(*keptReport) bool) *keptReport {
 	if at := slices.IndexFunc(o.reports, is); at >= 0 {
 		return o.reports[at]

@@ -61,3 +61,24 @@ func TestOnlyDifferentSitesCountAsTakers(t *testing.T) {
 	}
 	require.Nil(t, r.giveTo(10))
 }
+
+func TestEachIncidentOfALongSilenceKeepsItsTime(t *testing.T) {
+	const refusals, apart = 300, 20
+	r := newRide()
+	for range refusals {
+		r.pass(apart, 0, false, false)
+		r.CountRefusal()
+		r.SealIfFull(Situation{})
+	}
+	require.True(t, r.IsOverdue())
+	var times []float32
+	for report := r.giveTo(7); report != nil; report = r.giveTo(7) {
+		for _, i := range report.Incidents {
+			times = append(times, float32(r.clock)-report.Age-i.Before)
+		}
+	}
+	require.Len(t, times, refusals)
+	for n, at := range times {
+		require.InDelta(t, (n+1)*apart, at, 0.01)
+	}
+}

@@ -191,6 +191,18 @@ func (r *Reporter) next(s Situation, wantsNew bool) *experience.Report {
 	return r.outbox.send(r.now())
 }
 
+// SealIfFull makes a report before its incidents run out of room, so that later ones keep their own times. Call it once a second.
+func (r *Reporter) SealIfFull(s Situation) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if !r.trail.isNearlyFull() || !r.outbox.hasRoom() {
+		return
+	}
+	taken := r.taken // Nobody has heard of it, so the next is due no later.
+	r.outbox.add(&keptReport{Report: *r.take(s)})
+	r.taken = taken
+}
+
 // WantsHello reports whether one should go for the reports' sake.
 func (r *Reporter) WantsHello() bool {
 	r.mu.Lock()

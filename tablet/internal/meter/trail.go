@@ -16,6 +16,8 @@ const (
 	sameSeconds = 5
 	// Cellular is silent if bytes came in less than heardShare of an incident's seconds.
 	heardShare = 0.25
+	// incidentRoom is a report's, less one of each other kind that may follow.
+	incidentRoom = experience.MaxIncidents - 2
 )
 
 // Links is what a tablet has to fetch by.
@@ -126,15 +128,17 @@ func (t *trail) suffer(now float64, kind experience.Kind, count, seconds float64
 	}
 }
 
+// isNearlyFull leaves room for a second's incidents, which is one of each kind.
+func (t *trail) isNearlyFull() bool { return len(t.unsent) >= incidentRoom-3 }
+
 // incidentFor begins another unless the last of the kind is still going on in the same place, or a report has no room.
 func (t *trail) incidentFor(kind experience.Kind, from float64, s *step) *incident {
-	const room = experience.MaxIncidents - 2 // One of each other kind may follow.
 	for n, i := range slices.Backward(t.unsent) {
 		if i.Kind != kind {
 			continue
 		}
 		goesOn := from < i.to+sameSeconds && from < i.from+experience.LongestIncident && i.Last == s.Last && i.InRange == s.InRange
-		if goesOn || len(t.unsent) >= room {
+		if goesOn || len(t.unsent) >= incidentRoom {
 			return &t.unsent[n]
 		}
 		break
