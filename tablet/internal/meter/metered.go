@@ -8,6 +8,7 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -71,6 +72,7 @@ func (a *Allowance) closeIfCapped() (watches bool) {
 	}
 	for _, c := range sockets {
 		if limit := c.limit(); limit > 0 && come >= limit {
+			c.isCapped.Store(true)
 			_ = c.Close() // Its reader is given the refusal.
 		}
 	}
@@ -83,6 +85,8 @@ type meteredConn struct {
 	// limit gives the cap that it is under, or 0.
 	limit   func() int64
 	closing sync.Once
+	// isCapped is set if it was closed for the cap, which the count may show only once the others are closed too.
+	isCapped atomic.Bool
 }
 
 func (c *meteredConn) Read(b []byte) (int, error) {
@@ -101,6 +105,9 @@ func (c *meteredConn) meter(move func([]byte) (int, error), b []byte) (int, erro
 	n, err := move(b)
 	c.allowance.Spend(n)
 	if errors.Is(err, net.ErrClosed) {
+		if c.isCapped.Load() {
+			err = ErrCellularCap
+		}
 		err = cmp.Or(c.allowance.refusalUnder(c.limit()), err)
 	}
 	return n, err
