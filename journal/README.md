@@ -141,6 +141,7 @@ Begin with [the choice of design](00-reading-and-design.md), and [where the time
 | [seats-share-links](seats-share-links.md) | One scheduler gives a vehicle's seats their turns at the radio and the modem |
 | [seats](seats.md) | A passenger is known by a cookie, the operator by address, and a flood turns over only its own seats |
 | [outgoing-chunks](outgoing-chunks.md) | A half-sent chunk moves to the disk, or a request waits before its first byte |
+| [forty-seats](forty-seats.md) | Each bound of a box and a site, held against forty players |
 
 ## The origin
 
@@ -166,6 +167,8 @@ Begin with [the choice of design](00-reading-and-design.md), and [where the time
 | [mending](mending.md) | A lost chunk comes back from a backup or a site |
 | [inventory](inventory.md) | A site deletes only what it has compared with the origin's whole list of losses |
 | [backup-age](backup-age.md) | The origin keeps the age of the last whole backup, and an alert watches it |
+| [turnstile](turnstile.md) | An origin that is short of processor time serves nodes, staff, sites and then tablets |
+| [homes](homes.md) | Each device has a home among the nodes, and goes back to it |
 
 ## Who may have what
 

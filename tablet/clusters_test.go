@@ -9,7 +9,6 @@ import (
 	"velmora.example/roadside.git/internal/api/fleetapi"
 	"velmora.example/roadside.git/internal/api/trust"
 	"velmora.example/roadside.git/internal/api/withhold/withholdtest"
-	"velmora.example/roadside.git/internal/base/known"
 	"velmora.example/roadside.git/internal/model/device"
 	"velmora.example/roadside.git/internal/model/viewing"
 )
@@ -116,18 +115,5 @@ func TestATabletBeginsUnderItsNewClustersLimitAndListsNothingWithoutIt(t *testin
 		r.until(r.central.IsLost)
 		r.halt()
 		require.Nil(t, w.rider(spool).titles())
-	})
-}
-
-// A record's signature names no cluster, so the site's word for that is all there is.
-func TestKnownIssueAStolenSiteReplaysAnotherClustersPlacement(t *testing.T) {
-	inVirtualTime(t, func(t *testing.T) {
-		w := newWorld(t)
-		pilots := w.record(9)
-		w.foundAnew()
-		r := w.settledRider()
-		w.withheld.Load().Set()
-		r.goTo(w.ap(&fakeAP{index: 1, record: pilots})).until(r.isLevel)
-		known.Bug(t, r.serial() == 5, "the tablet works under placement %d, which its cluster has not made", r.serial())
 	})
 }

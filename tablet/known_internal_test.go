@@ -2,6 +2,7 @@ package tablet
 
 import (
 	"io"
+	"io/fs"
 	"maps"
 	"net/http"
 	"net/http/httptest"
@@ -13,11 +14,13 @@ import (
 	"slices"
 	"strings"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"velmora.example/roadside.git/internal/api/fleetapi"
 	"velmora.example/roadside.git/internal/base/known"
 	"velmora.example/roadside.git/internal/publish"
 	"velmora.example/roadside.git/tablet/internal/link"
@@ -160,5 +163,74 @@ func TestKnownIssueAnOpeningOutlastsItsLimitIfItsManifestStopsHalfWay(t *testing
 		require.Equal(t, http.StatusServiceUnavailable, status)
 		waited := time.Since(began)
 		known.Bug(t, waited < link.OpenTimeout+time.Second, "the player is answered after %v, though the manifest stopped at once", waited.Round(time.Second))
+	})
+}
+
+// A record's signature names no cluster, so the site's word for that is all there is.
+func TestKnownIssueAStolenSiteReplaysAnotherClustersPlacement(t *testing.T) {
+	inVirtualTime(t, func(t *testing.T) {
+		w := newWorld(t)
+		pilots := w.record(9)
+		w.foundAnew()
+		r := w.settledRider()
+		w.withheld.Load().Set()
+		r.goTo(w.ap(&fakeAP{index: 1, record: pilots})).until(r.isLevel)
+		known.Bug(t, r.serial() == 5, "the tablet works under placement %d, which its cluster has not made", r.serial())
+	})
+}
+
+func TestKnownIssueSyncsOfHalfAChunksLengthStallAHeldFilm(t *testing.T) {
+	const chunks, each = 4, 125 * time.Millisecond
+	w := newWorld(t)
+	w.film(chunks, each.Seconds())
+	r := w.rider(withSpool(t.TempDir())).goTo(w.ap(&fakeAP{}))
+	r.watch(0)
+	r.until(func() bool { return len(r.held.chunks) == chunks })
+	view := r.beginFilm()
+	r.slowSyncs(each)
+	began := time.Now()
+	for index := range chunks {
+		require.True(t, r.give(r.limit(), view, index))
+	}
+	known.Bug(t, time.Since(began) < chunks*each, "%v of film took %v", chunks*each, time.Since(began))
+}
+
+func TestKnownIssueADiskThatIsKeptFullCostsAllChunksAndStopsFilms(t *testing.T) {
+	const chunks = 4
+	w := newWorld(t)
+	r := w.holdingFilm(chunks)
+	view, write := r.beginFilm(), *r.disk.Load()
+	var isFull atomic.Bool
+	isFull.Store(true)
+	r.replaceWrite(func(path string, b []byte, mode fs.FileMode) error {
+		if isFull.Load() { // Another program takes whatever is freed.
+			return syscall.ENOSPC
+		}
+		return write(path, b, mode)
+	})
+	isGiven := r.give(r.limit(), view, 0)
+	var left int
+	r.locked(func() { left = len(r.held.chunks) })
+	isFull.Store(false)
+	require.True(t, r.give(r.limit(), view, 0), "it plays again once there is room")
+	known.Bug(t, isGiven, "a held chunk was refused, and %d of %d were left", left, chunks)
+}
+
+func TestKnownIssueATabletThatLosesPowerLosesItsLastReportUnnamed(t *testing.T) {
+	inVirtualTime(t, func(t *testing.T) {
+		w := newTown(t)
+		w.film(1, 4)
+		w.realSite()
+		time.Sleep(time.Minute)
+		r := w.rider(withSpool(t.TempDir()))
+		r.reporter.CountRefusal()
+		refused := time.Now()
+		time.Sleep(time.Minute)
+		w.rider(withSpool(r.copied())).goToSite() // The first never meets a site.
+		time.Sleep(2 * time.Minute)
+		found, err := w.town.fleet.Incidents(t.Context(), fleetapi.Search{})
+		require.NoError(t, err)
+		isNamed := slices.ContainsFunc(found.Missing, func(g fleetapi.Gap) bool { return !g.From.After(refused) && !g.To.Before(refused) })
+		known.Bug(t, len(found.Rows) > 0 || isNamed, "the history lacks the refusal, and does not name its time")
 	})
 }

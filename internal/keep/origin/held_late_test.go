@@ -8,7 +8,6 @@ import (
 
 	"velmora.example/roadside.git/internal/api/originapi"
 	"velmora.example/roadside.git/internal/api/trust"
-	"velmora.example/roadside.git/internal/base/known"
 	"velmora.example/roadside.git/internal/keep/origin/origintest"
 )
 
@@ -59,26 +58,5 @@ func TestAClosedOriginTakesOnlyStricterDates(t *testing.T) {
 		reopen(c)
 		purgeRoutinely(t, c)
 		requireStates(t, c, map[string]originapi.State{"film": originapi.NotYetLicensed})
-	})
-}
-
-func TestKnownIssueALostTitlesLastDayLeavesTheListWithItsPurge(t *testing.T) {
-	origintest.InVirtualTime(t, func(t *testing.T) {
-		c, records, _ := withFaultyCatalogue(t)
-		site, saved := enrolListSite(t, c, "quay"), t.TempDir()
-		save(t, c, saved)
-		redate(t, c, "film", 1, originapi.Licence{Until: new(time.Now().Add(time.Hour))})
-		purge(t, c, "film")
-		require.NoError(t, records.Sync(t.Context()))
-		records.Present = func() (earliest, latest time.Time) {
-			return time.Now().Add(48 * time.Hour), time.Now().Add(48 * time.Hour)
-		}
-		require.NoError(t, records.Withheld.ForgetOldPurges(t.Context(), 0))
-		site.meet()
-
-		restoreInPlace(t, c, saved)
-		site.meet()
-		entry := c.Publish(origintest.Draft("film", 1, 3, 2000))
-		known.Bug(t, !entry.Until.IsZero(), "the title is published again with no last day")
 	})
 }

@@ -11,6 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"velmora.example/roadside.git/internal/api/originapi"
 	"velmora.example/roadside.git/internal/api/trust"
 	"velmora.example/roadside.git/internal/base/known"
 	"velmora.example/roadside.git/internal/keep/backup"
@@ -123,5 +124,26 @@ func TestKnownIssueAnOperatorWhomReleaseSixEnrolledAtAnotherClusterIsLetIn(t *te
 		ana.unname(t, c)
 		_, err := ana.client(t, c).Withdraw(t.Context(), "film")
 		known.Bug(t, err != nil, "she has withdrawn a film of the cluster in service")
+	})
+}
+
+func TestKnownIssueALostTitlesLastDayLeavesTheListWithItsPurge(t *testing.T) {
+	origintest.InVirtualTime(t, func(t *testing.T) {
+		c, records, _ := withFaultyCatalogue(t)
+		site, saved := enrolListSite(t, c, "quay"), t.TempDir()
+		save(t, c, saved)
+		redate(t, c, "film", 1, originapi.Licence{Until: new(time.Now().Add(time.Hour))})
+		purge(t, c, "film")
+		require.NoError(t, records.Sync(t.Context()))
+		records.Present = func() (earliest, latest time.Time) {
+			return time.Now().Add(48 * time.Hour), time.Now().Add(48 * time.Hour)
+		}
+		require.NoError(t, records.Withheld.ForgetOldPurges(t.Context(), 0))
+		site.meet()
+
+		restoreInPlace(t, c, saved)
+		site.meet()
+		entry := c.Publish(origintest.Draft("film", 1, 3, 2000))
+		known.Bug(t, !entry.Until.IsZero(), "the title is published again with no last day")
 	})
 }
