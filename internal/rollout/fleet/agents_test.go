@@ -125,6 +125,7 @@ func TestGuardsAndBadInput(t *testing.T) {
 		defer response.Body.Close()
 		metrics, err := io.ReadAll(response.Body)
 		require.NoError(t, err)
+		require.NoError(t, r.Operator.NoteBackup(t.Context(), "nightly", time.Now())) // A folder has its age from its first run.
 		requireAlertsKnown(t, string(metrics))
 	})
 }

@@ -103,6 +103,7 @@ func TestASalvageOfAnOlderFolderGoesOnFromTheBucketsViewingTime(t *testing.T) {
 
 func TestTheLatestTotalsOutlastTheLossOfAnyOneBlob(t *testing.T) {
 	t.Parallel()
+	var after [][]fleetapi.Viewing
 	for lost := range 2 {
 		r := newOrigin(t, 1, fleet.Config{})
 		r.watchFilm(1)
@@ -110,8 +111,12 @@ func TestTheLatestTotalsOutlastTheLossOfAnyOneBlob(t *testing.T) {
 		require.NoError(t, err)
 		require.Len(t, saved.Blobs, 2)
 		r.lose(catalogue.Blobs, saved.Blobs[lost])
-		require.Equal(t, filmWatched(8), r.watchFilm(2))
+		after = append(after, r.watchFilm(2))
 	}
+	// Without the marks, a tablet's first statement can't be told from a repeat.
+	unsure := filmWatched(4)[0]
+	unsure.Month = "unsure/" + unsure.Month
+	require.ElementsMatch(t, [][]fleetapi.Viewing{filmWatched(8), append(filmWatched(4), unsure)}, after)
 }
 
 func TestForecastsAndLinesComeBackFromABackup(t *testing.T) {
