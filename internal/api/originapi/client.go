@@ -240,7 +240,7 @@ func (c *Client) rounds(ctx context.Context, request Request, use func(*http.Res
 
 func (c *Client) wait(request Request) time.Duration {
 	switch {
-	case len(c.URLs) == 1:
+	case len(c.All()) == 1:
 		return max(request.Wait, slowWait)
 	case request.Wait > 0:
 		return request.Wait

@@ -134,3 +134,20 @@ func TestAHomeThatIsReadyAndStillFailsIsSeldomTried(t *testing.T) {
 		require.Equal(t, map[string]int{home: 1}, w.live(1, "", ""))
 	})
 }
+
+func TestAClientOfALoneVoterLeavesASilentServingNodeAsSoon(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := &town{t: t}
+		for number := range uint64(20) {
+			c := &Client{URLs: []string{"https://o1:7400"}, HTTP: &http.Client{Transport: w}}
+			c.Number(number)
+			c.Learn(townNodes[3:])
+			w.clients = append(w.clients, c)
+		}
+		require.Positive(t, w.live(30, "", "")["s1:7400"])
+		began := time.Now()
+		w.live(1, "s1:7400", "")
+		require.Less(t, time.Since(began), 5*time.Second)
+		time.Sleep(time.Minute)
+	})
+}

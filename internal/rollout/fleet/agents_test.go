@@ -120,12 +120,12 @@ func TestGuardsAndBadInput(t *testing.T) {
 		require.Equal(t, 1, status.Fleet.Total)
 		require.Zero(t, status.Fleet.Retired)
 
+		require.NoError(t, r.Operator.NoteBackup(t.Context(), "nightly", time.Now())) // A folder has its age from its first run.
 		response, err := r.Operator.Do(ctx, originapi.Request{Method: http.MethodGet, Path: originapi.PathMetrics})
 		require.NoError(t, err)
 		defer response.Body.Close()
 		metrics, err := io.ReadAll(response.Body)
 		require.NoError(t, err)
-		require.NoError(t, r.Operator.NoteBackup(t.Context(), "nightly", time.Now())) // A folder has its age from its first run.
 		requireAlertsKnown(t, string(metrics))
 	})
 }
