@@ -6,6 +6,7 @@ import (
 	"io"
 	"log/slog"
 	"net/http"
+	"slices"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -121,4 +122,38 @@ func TestAReadKeepsItsTurnWhenItsClientLeavesTheDiskAtWork(t *testing.T) {
 		close(back)
 		require.NoError(t, gates.reads.Enter(t.Context()))
 	})
+}
+
+func TestANodeNamesTheHostOfASiteThatItTurnsAway(t *testing.T) {
+	t.Parallel()
+	authority, err := trust.NewAuthority()
+	require.NoError(t, err)
+	n, err := New(t.Context(), Config{Storage: Storage{Dir: t.TempDir()}, Authority: authority, Listen: "127.0.0.1:0", Log: slog.New(slog.DiscardHandler)})
+	require.NoError(t, err)
+	port, err := wire.Listen(t.Context(), "127.0.0.1:0")
+	require.NoError(t, err)
+	var running sync.WaitGroup
+	defer running.Wait()
+	ctx, stop := context.WithCancel(t.Context())
+	defer stop()
+	limits, busy := n.limits(), make(chan struct{}, 1)
+	limits.Connections = 1
+	running.Go(func() { _ = n.Run(ctx) })
+	running.Go(func() {
+		_ = limits.Serve(ctx, port, n.credential.ServerTLS(), http.HandlerFunc(func(http.ResponseWriter, *http.Request) {
+			busy <- struct{}{}
+			<-ctx.Done()
+		}))
+	})
+	site, err := authority.Issue(trust.RoleAP, "quay")
+	require.NoError(t, err)
+	first := originapi.New([]string{port.Addr().String()}, site, originapi.Options{})
+	defer first.Close()
+	running.Go(func() { _, _ = first.Titles(ctx) })
+	<-busy
+	require.Empty(t, n.TurnedAway())
+
+	_, err = (&tls.Dialer{Config: site.OriginTLS()}).DialContext(ctx, "tcp", port.Addr().String())
+	require.Error(t, err)
+	require.Eventually(t, func() bool { return slices.Contains(n.TurnedAway(), "127.0.0.1") }, time.Minute, 10*time.Millisecond)
 }
