@@ -48,7 +48,7 @@ func awaitOpen(ctx context.Context, client *originapi.Client) error {
 	for began, isTold := time.Now(), false; ; isTold = true {
 		awaited, err := client.Awaited(ctx)
 		switch {
-		case wire.Status(err) == http.StatusMethodNotAllowed: // A node of 4616f6b5 makes nobody wait.
+		case wire.Status(err) == http.StatusMethodNotAllowed: // A node of release 6 makes nobody wait.
 			return nil
 		case err != nil || awaited.Needed == 0:
 			return err

@@ -57,7 +57,7 @@ func (m *maintainer) tellCity(ctx context.Context) {
 
 // lostChunks finds what the last heal lacked in the tracks of the titles that are not whole, and the tracks that it may
 // have failed to check. One that no node can read is among those, since mending its manifest may show lost chunks.
-// After a restore, sites may hold the same bytes under any track that was lost. Those of 4616f6b5 don't know duty.AnyTrack, and
+// After a restore, sites may hold the same bytes under any track that was lost. Those of release 6 don't know duty.AnyTrack, and
 // are told the lost tracks of the same title.
 func (m *maintainer) lostChunks(ctx context.Context) (chunks []lostChunk, unchecked []chunk.TrackID) {
 	short := m.lacks()

@@ -31,7 +31,7 @@ type Title struct {
 	// WithdrawalAt is the At of the Withdrawal.
 	WithdrawalAt int64
 	// Recalls has the last Recall of each restored era, so that none hides another which a restore has lost. That of the first
-	// era is among the Stamps, where 4616f6b5 kept any.
+	// era is among the Stamps, where release 6 kept any.
 	Recalls []Word
 	// Debut is set if a restored origin took the title as new. It may have lost versions with a lower rating, which it can't compare.
 	Debut Stamp

@@ -16,7 +16,7 @@ import (
 
 const closedKind, closedName, guardName = "closed", "era", "guard"
 
-// closeEra also writes a record for good that stops a node of 4616f6b5, which would delete what this release holds.
+// closeEra also writes a record for good that stops a node of release 6, which would delete what this release holds.
 func closeEra(era uint32) []clientv3.Op {
 	closed := newTable[uint32](closedKind, nil)
 	guard := closed.prefix + guardName
