@@ -40,6 +40,8 @@ func testMix(t *testing.T, c *origintest.Cluster, giveEmptyStore func()) {
 	awaitGone(t.Context(), c, purged[0])
 	dir := t.TempDir()
 	require.Len(t, save(t, c, dir).Manifests, 1)
+	// This bucket lists every object as old, so a node that is still sweeping takes an upload. A publisher then sends it again.
+	c.Await(func() error { return publishMissing(t.Context(), c, "film", objectsOf(3)) })
 	releaseOf(t, c, "film", objectsOf(3), originapi.Licence{}).requireFirstAnswer(server)
 
 	c.Stop(0, 1, 2)

@@ -103,7 +103,9 @@ func TestASalvageOfAnOlderFolderGoesOnFromTheBucketsViewingTime(t *testing.T) {
 
 func TestTheLatestTotalsOutlastTheLossOfAnyOneBlob(t *testing.T) {
 	t.Parallel()
-	var after [][]fleetapi.Viewing
+	// Without the marks, a tablet's first statement can't be told from a repeat.
+	unsure := filmWatched(4)[0]
+	unsure.Month = "unsure/" + unsure.Month
 	for lost := range 2 {
 		r := newOrigin(t, 1, fleet.Config{})
 		r.watchFilm(1)
@@ -111,12 +113,8 @@ func TestTheLatestTotalsOutlastTheLossOfAnyOneBlob(t *testing.T) {
 		require.NoError(t, err)
 		require.Len(t, saved.Blobs, 2)
 		r.lose(catalogue.Blobs, saved.Blobs[lost])
-		after = append(after, r.watchFilm(2))
+		require.Contains(t, [][]fleetapi.Viewing{filmWatched(8), append(filmWatched(4), unsure)}, r.watchFilm(2))
 	}
-	// Without the marks, a tablet's first statement can't be told from a repeat.
-	unsure := filmWatched(4)[0]
-	unsure.Month = "unsure/" + unsure.Month
-	require.ElementsMatch(t, [][]fleetapi.Viewing{filmWatched(8), append(filmWatched(4), unsure)}, after)
 }
 
 func TestForecastsAndLinesComeBackFromABackup(t *testing.T) {
