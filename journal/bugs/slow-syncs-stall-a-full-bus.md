@@ -12,3 +12,5 @@
 
 **Cost.** A disk that hangs can tie up 128 threads, for 16. A disk that takes its syncs strictly in turn gains nothing: that would need one file for all views, and so a new format.
 [Syncs of half a chunk's length](slow-syncs-stall-a-held-film.md#what-is-left) still stall a film.
+
+**What is left.** In eight later runs of one version of the code, the worst player was 14, 14, 15, 15, 18, 21, 22 and 22 s behind, and the aim was 20. None lacked a frame. In the slow runs all but the first four players lost 4 to 8 s more. Those runs had the program on a disk and the others in memory, but the cause was not traced.
